@@ -45,7 +45,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 | Wrong, caused | [A restore skips the files of a replaced directory](bugs/replacing-directory-leaves-edits.md) | `restore_skips_replaced_directory.py` |
 | Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
-| Wrong, caused | A copy of a claimed file that looks like a user's `chmod` stays read-only | `claim_lifts_read_only_of_new_file.py rsync` |
+| Wrong, caused | A copy of a claimed file that looks like a user's `chmod` stays read-only | `copy_of_claimed_file_stays_read_only.py --late-mode` |
 | Wrong | A restore with `--remove-new` ends a renamed directory's pin; not attempted | `remove_new_loses_pin_of_renamed_directory.py` |
 | Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py strict` |
 | Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py` |

@@ -8,10 +8,11 @@ writable on every device. While an empty file is claimed, so does any new empty 
 **Cause:** `ClaimProtection.unprotectCopy` takes each new read-only file with a protected hash for a copy that has inherited the
 claim's mode.
 
-**Fix.** Only evidence of a copy lifts the mode: the original's modification time, or no change since the last write together with a read of the original. Linux shows that
-read by the access time, so the daemon's own reads no longer set it. The first attempt had missed that, and failed the script.
+**Fix.** The mode stays if the file is shown not to have inherited it: no process has read the original, or the file had a `chmod` after its last write. Linux shows the
+read by the access time, so the daemon's own reads no longer set it. The first attempt had missed that, and failed the script. The second demanded evidence of a copy
+instead, which [left ordinary copies read-only](copy-of-claimed-file-stays-read-only.md).
 
-**Cost.** A tool that sets the mode last and keeps no time looks like a user's `chmod`, so its copy stays read-only. One more `fcntl` per opened file.
-A `chmod` within the clock tick of the write is still missed if the original was read, or has no access time.
+**Cost.** One more `fcntl` per opened file. If the original was read, or has no access time, a `chmod` is still missed within the clock tick of the write, or if the directory
+changes between it and the capture.
 
 **Tests:** `regressions/files/claim_lifts_read_only_of_new_file.py`.

@@ -6,4 +6,12 @@
 
 **Cause.** By reading: `ProtectedFile.isOriginalOf` requires an equal time in nanoseconds, which `tar` truncates. Otherwise it requires that the copy's change time is that of its last write, and that the original shows a read at its recorded path. A rename defeats either.
 
-**Fix.** Open.
+**Fix.** A copy is far more common than a file with equal bytes that a user makes read-only before its capture, so missing evidence now lifts the mode. A time up to 2 s before the
+original's counts as copied. A change time counts as a `chmod` only if it is later than the directory's modification time, which a rename sets too. A renamed original counts as read.
+That also covers `rsync`. The first version judged the captured metadata, and once undid a `chmod` in the script of the earlier bug, so it is now read again. A copy that is renamed between its capture and that read is examined at its new path.
+
+**Cost.** See [the earlier bug](claim-lifts-read-only-of-new-file.md).
+
+**Open.** A tool that sets the mode last, in place, and keeps no time makes the same system calls as a user's `chmod`. Its copy stays read-only: `--late-mode`.
+
+**Tests.** The script, and `claim_lifts_read_only_of_new_file.py` with and without `rsync`.

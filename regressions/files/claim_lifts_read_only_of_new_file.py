@@ -5,7 +5,7 @@ Steps: the desktop claims plan.dwg. The laptop's user writes issued.dwg with the
 It also copies plan.dwg with cp, with cp -p, and with cp and a later chmod 444.
 Expected: the files that had a chmod are read-only on every device, and the other copies writable.
 Got: it is writable on every device.
-Control: no claim. With `rsync`, that tool makes the plain copy, which stays read-only.
+Control: no claim. With `rsync`, that tool makes the plain copy.
 """
 from harness import *
 

@@ -2,7 +2,7 @@
 
 Promise: docs/claims.md: the claim's mode is not published, and a copy, as from `cp`, is made writable unless you `chmod` it.
 Steps: the desktop claims plan.dwg in each directory. The laptop copies it with that directory's command.
-With --control, each command is a plain `cp`.
+With --control, each command is a plain `cp`. With --late-mode, the only command sets the mode after the write, and that copy stays read-only.
 Expected: every copy is writable on both devices.
 """
 from harness import *
@@ -13,6 +13,8 @@ COMMANDS_BY_CASE = {
     "renamed_original": "cp plan.dwg copy.dwg; mv plan.dwg old.dwg",
     "plain": "cp plan.dwg copy.dwg",
 }
+if "--late-mode" in sys.argv:
+    COMMANDS_BY_CASE = {"late_mode": "cat plan.dwg > copy.dwg; sleep 0.02; chmod --reference=plan.dwg copy.dwg"}
 
 
 def is_writable(path):

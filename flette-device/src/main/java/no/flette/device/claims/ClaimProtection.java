@@ -1,5 +1,6 @@
 package no.flette.device.claims;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -7,17 +8,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import no.flette.core.Change;
+import no.flette.core.PathKeys;
 import no.flette.device.claims.ProtectedContents.ProtectedFile;
 import no.flette.device.disk.ProtectedFiles;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
+import no.flette.platform.fs.FileStat;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -30,6 +35,11 @@ public final class ClaimProtection {
 
   /** Finds expired claims, also after a suspend, and retries failures. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private record CopyKey(long inode, long modifiedNanos) {}
+
+  /** The possible copies that no worker has examined. A renamed one is retried at its new path. */
+  private final Set<CopyKey> pendingCopies = ConcurrentHashMap.newKeySet();
 
   private final FolderContext context;
   private final FolderIndex index;
@@ -91,16 +101,22 @@ public final class ClaimProtection {
   /** A copy of a protected file has a mode that no user chose, and that no release would end. */
   private void unprotectCopy(Entry before, Entry after) {
     LocalFile copy = after.getMain();
-    if (copy == null
-        || copy.version() == null
-        || !copy.version().dot().isProvisional()
-        || !copy.snapshot().stat().permissions().isReadOnly()
-        || (before.local() != null && before.local().isPublished())) {
+    if (copy == null || !copy.snapshot().stat().permissions().isReadOnly()) {
+      return;
+    }
+    FileStat stat = copy.snapshot().stat();
+    CopyKey key = new CopyKey(stat.inode(), stat.modifiedNanos());
+    boolean isNew =
+        copy.version() != null
+            && copy.version().dot().isProvisional()
+            && (before.local() == null || !before.local().isPublished());
+    if (!isNew && !pendingCopies.contains(key)) {
       return;
     }
     List<ProtectedFile> originals = contents.listWithHash(copy.snapshot().hash());
     if (!originals.isEmpty()) {
       String diskPath = index.getDiskPath(after.path());
+      pendingCopies.add(key);
       context
           .getScheduler()
           .observeFuture(
@@ -109,14 +125,31 @@ public final class ClaimProtection {
                       context.getScheduler(),
                       Lane.INTERACTIVE,
                       () -> {
-                        for (ProtectedFile original : originals) {
-                          if (original.isOriginalOf(copy.snapshot().stat())) {
-                            context.getFileSystem().setOwnerWritable(diskPath, true);
-                          }
+                        if (tryUnprotectCopy(diskPath, copy.snapshot(), originals)) {
+                          pendingCopies.remove(key);
                         }
                       })),
               _ -> {});
     }
+  }
+
+  /**
+   * Reads the metadata again, since a {@code chmod} may have followed the capture. Returns false if
+   * {@code diskPath} no longer has the captured file. Blocking.
+   */
+  private boolean tryUnprotectCopy(
+      String diskPath, Snapshot captured, List<ProtectedFile> originals) throws IOException {
+    FileStat directory = context.getFileSystem().statPath(PathKeys.getParent(diskPath));
+    FileStat current = context.getFileSystem().statPath(diskPath);
+    if (directory == null || current == null || !captured.hasSizeAndTimeOf(current)) {
+      return false;
+    }
+    for (ProtectedFile original : originals) {
+      if (original.mayBeOriginalOf(current, directory)) {
+        context.getFileSystem().setOwnerWritable(diskPath, true);
+      }
+    }
+    return true;
   }
 
   private void observeRow(Entry before, Entry after) {

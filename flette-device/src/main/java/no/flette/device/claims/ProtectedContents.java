@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import no.flette.core.Hash;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.fs.FileStat;
@@ -16,27 +17,50 @@ import no.flette.platform.fs.FileSystem;
  */
 public final class ProtectedContents {
   record ProtectedFile(FileSystem fileSystem, String diskPath, Snapshot snapshot) {
+    /** A tool that copies the modification time may truncate it, at worst to 2 s. */
+    private static final long TIME_TRUNCATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /**
-     * Returns whether {@code copy}, which has equal bytes, has got its mode from this file. A tool
-     * that copies attributes also copies the time. Any other sets the mode before it writes.
-     * Blocking.
+     * Returns whether {@code copy}, which has equal bytes, may have got its mode from this file.
+     * Unless it has this file's time, two facts exclude that: no process has read this file, or
+     * {@code copy} had a {@code chmod} after its last write. A rename also sets the change time,
+     * but together with the modification time of {@code copyDirectory}. Blocking.
      */
-    boolean isOriginalOf(FileStat copy) throws IOException {
-      return copy.modifiedNanos() == snapshot.stat().modifiedNanos()
-          || (copy.changeNanos() <= copy.modifiedNanos()
-              && fileSystem.mayBeReadSinceChange(diskPath));
+    boolean mayBeOriginalOf(FileStat copy, FileStat copyDirectory) throws IOException {
+      long truncatedNanos = snapshot.stat().modifiedNanos() - copy.modifiedNanos();
+      boolean hasLaterChmod =
+          copy.changeNanos() > Math.max(copy.modifiedNanos(), copyDirectory.modifiedNanos());
+      return (truncatedNanos >= 0 && truncatedNanos < TIME_TRUNCATION_NANOS)
+          || (!hasLaterChmod && fileSystem.mayBeReadSinceChange(diskPath));
+    }
+
+    private boolean isSameFile(ProtectedFile other) {
+      return snapshot.hasContentOf(other.snapshot)
+          && snapshot.hasSizeAndTimeOf(other.snapshot.stat());
+    }
+
+    private long getInode() {
+      return snapshot.stat().inode();
     }
   }
 
   private final Map<String, Map<String, ProtectedFile>> filesByPathByFolder = new HashMap<>();
 
-  /** A claimed path that is missing from {@code filesByPath} keeps its last content. */
+  /**
+   * A claimed path that is missing from {@code filesByPath} keeps its last content. A renamed file
+   * keeps its former disk path, since at the new one it would look unread since its last change.
+   */
   void updateFolder(
       String folderName, Set<String> claimedPaths, Map<String, ProtectedFile> filesByPath) {
     Map<String, ProtectedFile> known =
         filesByPathByFolder.computeIfAbsent(folderName, _ -> new HashMap<>());
+    Map<Long, ProtectedFile> previousByInode = new HashMap<>();
+    known.values().forEach(file -> previousByInode.put(file.getInode(), file));
     known.keySet().retainAll(claimedPaths);
-    known.putAll(filesByPath);
+    filesByPath.forEach((path, file) -> {
+      ProtectedFile previous = previousByInode.getOrDefault(file.getInode(), file);
+      known.put(path, previous.isSameFile(file) ? previous : file);
+    });
   }
 
   List<ProtectedFile> listWithHash(Hash hash) {
