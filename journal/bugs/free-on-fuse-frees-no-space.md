@@ -6,4 +6,9 @@
 
 **Cause.** An evicted file is retained like a replaced one. Since 77124081 no retained file is ever deleted on such a drive, so by reading the cache size limits nothing there either.
 
-**Fix.** Open.
+**Fix.** `free` counts no bytes for a file that is retained, on any file system. It then prints the space of all retained files, and how that becomes free.
+
+**Not changed.** Each pin and free still adds a copy on such a drive, and the cache size does not limit those. Nothing proves that another machine has closed a file, so only a user may
+delete it. Installing the retained file again at the next pin would save the space, and was not attempted.
+
+**Tests.** `OnDemandScenarioTest#freeReportsNoSpace*`; the script.

@@ -104,14 +104,15 @@ async function pinPath(folder, path) {
 
 /** @param {string} folder @param {string} path */
 async function freePath(folder, path) {
-  /** @type {{file_count: number, bytes: number, kept_paths: string[]}} */
-  const { file_count, bytes, kept_paths } = await sendRequest("POST", "files/free", {
+  /** @type {{file_count: number, bytes: number, kept_paths: string[], warning?: string}} */
+  const { file_count, bytes, kept_paths, warning } = await sendRequest("POST", "files/free", {
     folder,
     path,
   });
   showMessage(
-    kept_paths.length === 0 ? "ok" : "warning",
+    kept_paths.length === 0 && !warning ? "ok" : "warning",
     `Freed ${formatCount(file_count, "file")}, ${formatBytes(bytes)}.`,
+    warning ? ` ${warning}.` : false,
     kept_paths.length > 0 &&
       ` Kept ${formatCount(kept_paths.length, "open, unsaved or conflicting file")}: ${kept_paths.slice(0, MAX_LISTED_KEPT_COUNT).join(", ")}`,
   );

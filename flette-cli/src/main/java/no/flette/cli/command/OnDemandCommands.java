@@ -164,6 +164,9 @@ final class OnDemandCommands {
               kept -> lines.add("kept %s: it is open, unsaved or in conflict".formatted(kept)));
       lines.add(
           "freed %d files, %s".formatted(result.fileCount(), Sizes.formatBytes(result.bytes())));
+      if (result.warning() != null) {
+        lines.add(result.warning());
+      }
       printResult(json, result, lines);
     }
   }

@@ -126,19 +126,40 @@ public final class RetainedFiles {
   }
 
   public Optional<PathWarning> findWarning() {
-    RetentionBudget.Usage usage = rows.getUsage();
     return !isOverBudget
         ? Optional.empty()
-        : Optional.of(
-            new PathWarning(
-                PathKeys.METADATA_DIRECTORY,
-                "%d replaced file(s) take %d MiB, because programs may still have them open; %s"
-                    .formatted(
-                        usage.fileCount(),
-                        Math.ceilDiv(usage.allocatedBytes(), 1 << 20),
-                        isNetworkDrive
-                            ? "to free the space, close the programs on all computers that use this network drive, run 'flette wait --until synced', and delete .flette/files/*/*.old"
-                            : "close those programs or restart the computer to free the space")));
+        : Optional.of(new PathWarning(PathKeys.METADATA_DIRECTORY, describeUsage(isNetworkDrive)));
+  }
+
+  /** Returns whether a file is retained that left {@code path} at or after {@code wallMillis}. */
+  public boolean hasFileDisplacedSince(String path, long wallMillis) {
+    return rows.getUsage().fileCount() > 0
+        && context.index().getJournal().listRetainedWithin(path).stream()
+            .anyMatch(file -> file.displacedMillis() >= wallMillis);
+  }
+
+  /** Completes with a message that states the space of all files, and how it becomes free. */
+  public CompletableFuture<String> describeUsage() {
+    return context
+        .getScheduler()
+        .offloadWork(Lane.INTERACTIVE, context.getFileSystem()::isNetworkDrive)
+        .thenApply(this::describeUsage);
+  }
+
+  private String describeUsage(boolean isOnNetworkDrive) {
+    RetentionBudget.Usage usage = rows.getUsage();
+    String remedy =
+        isOverBudget
+            ? "close those programs or restart the computer to free the space"
+            : "closed ones are deleted after %d days, or when the disk needs the space"
+                .formatted(RetentionBudget.MAX_AGE.toDays());
+    return "%d replaced file(s) take %d MiB, because programs may still have them open; %s"
+        .formatted(
+            usage.fileCount(),
+            Math.ceilDiv(usage.allocatedBytes(), 1 << 20),
+            isOnNetworkDrive
+                ? "to free the space, close the programs on all computers that use this network drive, run 'flette wait --until synced', and delete .flette/files/*/*.old"
+                : remedy);
   }
 
   /** Returns the current time, which no step of the wall clock moves before the boot. */

@@ -17,6 +17,7 @@ import no.flette.device.capture.RenameDetector;
 import no.flette.device.capture.RestoreDetector;
 import no.flette.device.capture.RowMover;
 import no.flette.device.documents.LoadedDocuments;
+import no.flette.device.documents.RetainedFiles;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Counter;
@@ -352,6 +353,10 @@ public final class FolderEngine {
 
   public @Nullable PathTask findTask(String path) {
     return table.findTask(path);
+  }
+
+  public RetainedFiles getRetainedFiles() {
+    return components.retainedFiles;
   }
 
   /** See {@link EvictedRows#restoreRow}. */

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.device.claims.ClaimProtection;
+import no.flette.device.documents.RetainedFiles;
 import no.flette.device.documents.UnseenVersions;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
@@ -35,6 +36,7 @@ import no.flette.device.work.ScanQueue;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches, pins and frees the files of one folder. Call on the event loop. */
 public final class OnDemandFiles {
@@ -50,8 +52,18 @@ public final class OnDemandFiles {
   public record Usage(
       long fileCount, long bytes, long missingCount, long missingBytes, long excludedCount) {}
 
-  /** What {@link #freePath} has removed, and the files that are open, unsaved or in conflict. */
-  public record FreeResult(long fileCount, long bytes, List<String> keptPaths) {}
+  /**
+   * What {@link #freePath} has removed, and the files that are open, unsaved or in conflict.
+   *
+   * @param bytes the space that has become free, which excludes the {@link RetainedFiles}
+   * @param warning null unless a removed file is retained
+   */
+  public record FreeResult(
+      long fileCount, long bytes, List<String> keptPaths, @Nullable String warning) {
+    public FreeResult(long fileCount, long bytes, List<String> keptPaths) {
+      this(fileCount, bytes, keptPaths, null);
+    }
+  }
 
   private final FolderContext context;
   private final FolderIndex index;
@@ -294,6 +306,7 @@ public final class OnDemandFiles {
       throw new IOException("folder '%s' has no path '%s'".formatted(context.folderName(), path));
     }
     pinnedPaths.forEach(pins::removePin);
+    long startMillis = context.environment().clock().getWallMillis();
     Map<String, Long> sizesByPath = new LinkedHashMap<>();
     NavigableMap<Integer, List<String>> pathsByDepth = new TreeMap<>();
     return subtrees
@@ -309,18 +322,29 @@ public final class OnDemandFiles {
             })
         .thenCompose(_ -> evictDeepestFirst(pathsByDepth))
         .thenCompose(_ -> index.getTransactions().syncStore(Lane.BULK))
-        .thenApply(_ -> {
+        .thenCompose(_ -> {
           cache.requestPass();
-          List<String> keptPaths =
-              sizesByPath.keySet().stream()
-                  .filter(file -> index.getEntry(file).local() != null)
-                  .toList();
-          keptPaths.forEach(sizesByPath::remove);
-          return new FreeResult(
-              sizesByPath.size(),
-              sizesByPath.values().stream().mapToLong(Long::longValue).sum(),
-              keptPaths);
+          return computeFreeResult(sizesByPath, startMillis);
         });
+  }
+
+  private CompletableFuture<FreeResult> computeFreeResult(
+      Map<String, Long> sizesByPath, long startMillis) {
+    List<String> keptPaths =
+        sizesByPath.keySet().stream().filter(file -> index.getEntry(file).local() != null).toList();
+    keptPaths.forEach(sizesByPath::remove);
+    int fileCount = sizesByPath.size();
+    RetainedFiles retainedFiles = engine.getRetainedFiles();
+    boolean hasRetainedFile =
+        sizesByPath
+            .keySet()
+            .removeIf(file -> retainedFiles.hasFileDisplacedSince(file, startMillis));
+    long bytes = sizesByPath.values().stream().mapToLong(Long::longValue).sum();
+    return hasRetainedFile
+        ? retainedFiles
+            .describeUsage()
+            .thenApply(warning -> new FreeResult(fileCount, bytes, keptPaths, warning))
+        : CompletableFuture.completedFuture(new FreeResult(fileCount, bytes, keptPaths));
   }
 
   private CompletableFuture<Void> evictDeepestFirst(

@@ -15,7 +15,7 @@ public final class RetentionBudget {
   /** The number of files that stay in memory and are part of every poll. */
   static final int ACTIVE_FILE_COUNT = 1024;
 
-  static final Duration MAX_AGE = Duration.ofDays(7);
+  public static final Duration MAX_AGE = Duration.ofDays(7);
 
   /** The files take at most a tenth of the space that would be free without them. */
   private static final int FREE_SPACE_DIVISOR = 10;

@@ -168,6 +168,19 @@ class OnDemandScenarioTest extends BaseOnDemandScenarioTest {
   }
 
   @Test
+  void freeReportsNoSpaceForARetainedFile() throws IOException {
+    beta.getDisk().shareOverNetwork();
+    runCommand(files -> files.pinPath(""));
+    syncAfterDelay();
+
+    OnDemandFiles.FreeResult result = runCommand(files -> files.freePath(""));
+
+    assertThat(result.fileCount()).isEqualTo(4);
+    assertThat(result.bytes()).isZero();
+    assertThat(result.warning()).contains("4 replaced file(s)", "delete .flette/files/");
+  }
+
+  @Test
   void freeKeepsOpenAndUnacknowledgedFiles() throws IOException {
     runCommand(files -> files.pinPath(""));
     syncAfterDelay();
