@@ -33,6 +33,7 @@ These are open, beside the Open rows of [the items](#items). The fixed ones have
 
 | Harm | Bug | Expected failure |
 |---|---|---|
+| Loss | [A crash during an undo whose temporary copy is ignored](bugs/interrupted-restore-loses-moved-file.md) | `InterruptedRestoreScenarioTest#undoWithIgnoredCopies*` |
 | Loss | [E5 and E15 with a conflict](bugs/replacement-removes-renamed-version.md) | `conflict_makes_recreated_directory_a_save.py` |
 | Leak | [`--remove-new` lifts local rights](bugs/remove-new-loses-local-access.md) | `remove_new_loses_pin_of_renamed_directory.py` has the same cause |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |

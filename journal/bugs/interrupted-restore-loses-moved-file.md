@@ -18,7 +18,8 @@ A repeated `--remove-new` removes a remaining copy as a new path. An undo derive
 the copy was removed (`RestorePlanScenarioTest#movedFileSurvivesADirectory*`).
 
 **Regression,** found by an independent tester (a model) with `undo_skips_file_with_ignored_root.py`. A rule that ignores the root's files prevented the copy, and so the undo. It then goes to
-the nearest directory that the undo neither renames nor removes (`#revertsARenameOverAFileIfTheRootIsIgnored`). If it is ignored there too, the file is skipped.
+the nearest directory that the undo neither renames nor removes (`#revertsARenameOverAFileIfTheRootIsIgnored`). If it is ignored there too, the undo makes no copy, or no device could
+ever complete it (`#revertsARecreatedDirectory*`). So the bug is **open** for that case. A restore skips a file whose copy is ignored.
 The same tester's `undo_reports_its_copies_as_mass_delete.py` showed that removing 100 copies raised a notice. `SegmentDeletes` now omits them (`#temporaryCopiesAreNoMassDelete`).
 And with `restore_copies_private_file_to_open_directory.py`, a restore's copy left an owner-only directory with its own mode. It is now owner-only (`RestorePlanScenarioTest#copyOfAFile*`).
 

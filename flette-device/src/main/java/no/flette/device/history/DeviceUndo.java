@@ -284,7 +284,10 @@ final class DeviceUndo {
             .filter(live -> findCopyPath(live).isPresent())
             .findFirst()
             .orElse(null);
-    if (version == null || renamedFiles.findBlockage(List.of(version)).isPresent()) {
+    if (version == null
+        || renamedFiles.findBlockage(List.of(version)).isPresent()
+        || context.filter().classifyPath(findCopyPath(version).orElseThrow(), false)
+            != PathFilter.Verdict.SYNCED) {
       return removeNewFile(edit);
     }
     return FolderContext.recoverFromFailure(

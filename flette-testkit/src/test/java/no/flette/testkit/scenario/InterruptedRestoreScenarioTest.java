@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.device.history.HistoryApi;
 import no.flette.simulation.OperationHook;
+import no.flette.testkit.ExpectedFailure;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,10 +47,18 @@ class InterruptedRestoreScenarioTest extends BaseHistoryScenarioTest {
       CompletableFuture<?> repetition = startRun(isUndo, timeMillis);
       waitUntil(repetition::isDone);
       cluster.awaitSynced();
-      assertThat(beta.readAllTexts())
-          .as("step %d, %s", step, repetition.resultNow())
-          .isEqualTo(FILES);
+      Map<String, String> texts = beta.readAllTexts();
+      texts.remove(".fletteignore");
+      assertThat(texts).as("step %d, %s", step, repetition.resultNow()).isEqualTo(FILES);
     }
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "texts after a power loss")
+  void undoWithIgnoredCopiesSurvivesAPowerLoss() throws IOException {
+    movedFilesSurviveAPowerLossAtAnyStep(
+        true,
+        "beta write .fletteignore undo-*; mv A/a.dwg A/t.dwg; mv A/b.pdf A/a.dwg; mv A/t.dwg A/b.pdf");
   }
 
   private CompletableFuture<?> startRun(boolean isUndo, long timeMillis) throws IOException {

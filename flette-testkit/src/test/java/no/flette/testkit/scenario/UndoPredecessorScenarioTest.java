@@ -191,6 +191,15 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void revertsARecreatedDirectoryIfEveryCopyIsIgnored() throws IOException {
+    UndoStatus status = undoCommands("write .fletteignore /*\n!/D/", "rm D; write D/d.dwg d");
+
+    assertThat(status.counts().skipped()).isZero();
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).containsEntry("D/d.dwg", "d").hasSize(3);
+  }
+
+  @Test
   void temporaryCopiesAreNoMassDelete() throws IOException {
     String writes =
         IntStream.range(0, 120)
