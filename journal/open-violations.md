@@ -26,40 +26,72 @@ An item's letter is its class, by root cause. The classes are model-labelled, an
 | U | Not traced |
 | V | Found by the [final check](final-check.md) |
 
-## Found on 045537e3 or since
+## Open bugs
 
-These are open, beside the Open rows of [the items](#items). The fixed ones have their scripts in the groups `ci` and `long`, and their files in [bugs/](bugs).
+One row for each open bug, with the Open rows of [the items](#items). The fixed ones have their scripts in the groups `ci` and `long`, and their files in [bugs/](bugs).
 *Caused* marks a regression by a fix.
 
 | Harm | Bug | Expected failure |
 |---|---|---|
+| Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py`, in group `race` |
+| Loss | [E5 and E15 with a conflict](bugs/conflict-makes-recreated-directory-a-save.md) | `conflict_makes_recreated_directory_a_save.py` |
+| Loss | [A queued save replaces a later save in a copy](bugs/save-after-copy-loses-to-queued-save.md) | `save_after_copy_loses_to_queued_save.py` |
+| Loss | [An overwrite in the mount after an append or a rename](bugs/mount-touch-hides-unread-version.md) | `mount_touch_hides_unread_version.py` |
+| Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
 | Loss | [A crash during an undo whose temporary copy is ignored](bugs/interrupted-restore-loses-moved-file.md) | `InterruptedRestoreScenarioTest#undoWithIgnoredCopies*` |
-| Loss | [E5 and E15 with a conflict](bugs/replacement-removes-renamed-version.md) | `conflict_makes_recreated_directory_a_save.py` |
-| Leak | [`--remove-new` lifts local rights](bugs/remove-new-loses-local-access.md) | `remove_new_loses_pin_of_renamed_directory.py` has the same cause |
+| Loss | A23: [a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
-| Loss | [An overwrite in the mount after an append or a rename](bugs/mount-backup-save-replaces-unread-version.md) | `mount_touch_hides_unread_version.py` |
-| Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
-| Wrong | [Equal files on two pages of an output are written twice](restore-model.md#runs) | `RestorePlanScenarioTest#equalFilesAcrossPages*` |
-| Wrong, caused | A restore skips the files of a replaced directory | `restore_skips_replaced_directory.py` |
-| Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/replacement-removes-renamed-version.md) | `bundle_save_undoes_concurrent_changes.py` |
-| Wrong, caused | [A restore skips the files of a replaced directory](bugs/replacing-directory-leaves-edits.md) | `restore_skips_replaced_directory.py` |
-| Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
-| Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
-| Wrong, caused | A copy of a claimed file that looks like a user's `chmod` stays read-only | `copy_of_claimed_file_stays_read_only.py --late-mode` |
-| Wrong | A restore with `--remove-new` ends a renamed directory's pin; not attempted | `remove_new_loses_pin_of_renamed_directory.py` |
-| Wrong | A link to a decomposed name | `link_to_decomposed_name_dangles.py strict` |
-| Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py` |
-| Wrong | [A copied root keeps a permission that a colleague has removed](bugs/copied-home-misses-colleagues-chmod.md) | `CopiedRootScenarioTest#colleaguesRemovalOf*` |
-| Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
-| Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
-| Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |
+| Leak | [`--remove-new` lifts local rights](bugs/remove-new-loses-local-access.md) | None; `remove_new_loses_pin_of_renamed_directory.py` has the same cause |
+| Leak | [An evicted file loses its local rights in an overwriting rename](bugs/evicted-file-loses-access-in-overwriting-rename.md) | `evicted_file_loses_access_in_overwriting_rename.py` |
+| Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md) | `bundle_save_undoes_concurrent_changes.py` |
+| Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
+| Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
 | Wrong | The plan with users and damage, on 0b4be7ca: a directory was deleted while its rename was still being published, and one of its files returned (P4) | None |
+| Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
+| Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
+| Wrong | V5: a directory has two names during a join | None |
+| Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
+| Wrong | [A user's `chmod` of such a copy is missed](bugs/claim-lifts-read-only-of-new-file.md) | None |
+| Wrong | [A link to a decomposed name](bugs/link-to-decomposed-name-dangles.md) | `link_to_decomposed_name_dangles.py strict` |
+| Wrong, caused | [A crash undoes the mount's delete of an open file](bugs/mount-kill-deletes-rename-target.md) | None |
+| Wrong | U72: a deleted empty directory returns after a lost index | None; seed 99516 on d659c3eb |
+| Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | None; seven [seeds](#simulator) |
+| Wrong | A file that replaces a directory and is deleted within 1 s returns | None |
+| Wrong | Without inode numbers, a renamed and emptied directory is taken for another | None |
+| Wrong | U36: a conflict with the replaced version after a power loss | None |
+| Wrong | U29: a rename keeps the version before an uncaptured save | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
+| Wrong | U32, U33, U35: a file is missing or has an earlier name while a rename races | None |
+| Wrong | A device that is catching up shows an overwritten version after racing renames | None |
+| Wrong | [The simulator's open seeds](#simulator). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | None |
+| Wrong | [A copied root keeps a permission that a colleague has removed](bugs/copied-home-misses-colleagues-chmod.md) | `CopiedRootScenarioTest#colleaguesRemovalOf*` |
+| Wrong | [A restored home keeps a replaced file owner-only](bugs/recoveries-in-sequence.md), probably for the same reason | None: seed 1068 of `RecoveryPropertyScenarioTest` |
+| Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
+| Wrong | A backup from within 1 s of a directory's rename reverts a later rename | None |
+| Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | None |
+| Wrong, caused | [`--allow-partial` drops the archive of a reopened folder](bugs/allow-partial-omits-archived-files.md) | `allow_partial_omits_archived_files.py` |
+| Wrong, caused | [A restore skips the files of a replaced directory](bugs/restore-skips-replaced-directory.md) | `restore_skips_replaced_directory.py` |
+| Wrong | [`--remove-new` ends a renamed directory's pin](bugs/remove-new-loses-pin-of-renamed-directory.md); not attempted | `remove_new_loses_pin_of_renamed_directory.py` |
 | Wrong | The plan with rebalancing, on 0b4be7ca: a renamed file was deleted, and a version that was saved after the rename was restored under the first name | None |
+| Wrong | [Equal files on two pages of an output are written twice](restore-model.md#runs) | `RestorePlanScenarioTest#equalFilesAcrossPages*` |
+| Hang, caused | [One stopped server blocks waits long after a rebuild](bugs/forgotten-commits-block-wait.md) | `forgotten_commits_block_wait.py` |
+| Hang | U31: a busy device is minutes behind | None |
+| Hang | [Deletes wait for the hashing after a join, and changes for a saturated disk](bugs/backlog-misses-deadline.md) | None |
+| Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | None |
+| Hang, caused | [A save took 29.5 s while uploads to another site were dropped](bugs/site-limit-waived-at-slow-sites.md#slow-links) | None |
+| Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |
+| Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
 
-Leads, by reading unless a seed is named:
+Leads, which are not confirmed:
 
-- Seed 4100454 on ed65a3c9: a file is renamed over a main file, whose version a colleague has kept concurrently, and P2 reports that version. The rule allows it; why the oracle does not was not traced.
+- The soak profiles `office` (seed 7103), `renames` (7102) and `harsh` (7101) ran on overloaded cores and lost no acknowledged version. The history lacked 14 saves that were overwritten 4 to 18 s later.
+- A rename while a folder is archived or unshared is published as a copy.
+- `RetainedHistory` stops silently after 12 passes.
+- `publish --merge` of another administrator home's file skips a check.
+- The page's "Publish withheld files" also publishes paths that it does not list.
+- `flette changes` shows the saves of bundles as a mass delete.
+- `bin/package` has a timeout of 30 s, which failed under load.
+- A restart during the merge of a forgotten checkpoint has no test.
 - `ForgottenOperations` drops evidence beyond 200,000 paths.
 - A rename that a full queue postpones at a start may hold the first scan, and so all installs.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.

@@ -12,4 +12,6 @@ so takes the archive for the newest state, whatever `--allow-partial` says.
 **Fix.** A run records whether the folder was open. If such a run follows the archive, the restore needs `--allow-partial`, and then uses that run. Runs of earlier releases lack the flag.
 A grown vector is no substitute for it: the run of a closed folder also counts what an interrupted run has left.
 
+**Cost.** Not measured.
+
 **Tests.** `MilestoneScenarioTest#partialRunSupersedesAnArchiveOnlyIfTheFolderWasReopened`; `regressions/load/allow_partial_restores_superseded_archive.py`

@@ -8,4 +8,6 @@
 
 **Fix.** So does a read that finds another inode with other bytes.
 
+**Cost.** Not measured.
+
 **Test.** `StaleBundleSaveScenarioTest`.

@@ -8,6 +8,8 @@ was lifted on every device, their own included. Of the files with unchanged byte
 **Cause.** One file with other bytes now makes the directory a re-creation (`RecreatedDirectories.isLostVersion`), so every entry is deleted and created.
 `RowCapture.addRecreations` gives the new directories no sources, and a new file takes only the owner-only flag from its sources.
 
-**Fix.** Open.
+**Fix.** A re-created directory inherits a concurrent `chmod 700` (477c9abb). Its cost is not measured.
+
+**Open.** The rest: see [the rule](replacement-removes-renamed-version.md).
 
 **Test.** `bundle_save_undoes_concurrent_changes.py`.

@@ -10,4 +10,6 @@ and no install follows. For the opposite case, `FileMatcher.matchReplacedVersion
 
 **Fix.** The edit's row defers the restriction. An owner-only file whose successor is readable waits for the search of the history, which supplies its version.
 
+**Cost.** Not measured.
+
 **Tests.** `CopiedRootScenarioTest.restrictionAppliesToAConcurrentEdit`; `chmod_against_edit_after_copy.py`.

@@ -6,4 +6,4 @@
 
 **Cause.** `UnreadVersions.mayHaveMissedLock` requires that the row's last change precedes the start, and a change of the mode advances that time.
 
-**Fix.** Open.
+**Fix.** The file's modification time counts too (707bcbfc). [The earlier bug](deleted-unread-version.md) has the rule and its cost.

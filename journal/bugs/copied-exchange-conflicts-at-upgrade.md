@@ -13,4 +13,6 @@ An exchange during a stop, followed by a copy, did the same without an upgrade.
 
 **Regression.** The first fix counted files that the history matched later. After an exchange with a backup of its former version, that content left the folder. Only files that stay unmatched count now.
 
+**Cost.** Not measured.
+
 **Tests.** `CopiedRootScenarioTest.exchangeThatPrecedesTheCopyIsNoConflict`; `copied_exchange_conflicts_at_upgrade.py`.

@@ -12,4 +12,6 @@ A proven match skips the probe, and so `ProbeSteps.addMissingPermissions`, while
 
 **Open.** A permission that the colleague has removed stays, because the probe only adds. Removing it needs the row to keep the recorded permissions, and must tell them from a claim's protection. Not attempted.
 
+**Cost.** Not measured.
+
 **Tests.** `CopiedRootScenarioTest.colleaguesNewPermission*`, and the expected failure `colleaguesRemovalOf*`; `copied_home_misses_colleagues_chmod.py`.

@@ -8,4 +8,6 @@
 
 **Fix.** The rebuild of a whole copy records the paths that queued renames had vacated, and matches no file there with a moved version: `CopiedRootScenarioTest.copyAtTheSource*`.
 
+**Cost.** Not measured.
+
 **Test.** `copy_at_queued_rename_source_is_deleted.py`.

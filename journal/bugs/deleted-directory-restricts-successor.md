@@ -8,4 +8,6 @@
 
 **Fix.** It supplies only the ancestors of live records.
 
+**Cost.** Not measured.
+
 **Test.** That seed, in `#outputsOfTheGridAndOfABackupEqualTheRecordedTree`. A shorter scenario did not show the bug.

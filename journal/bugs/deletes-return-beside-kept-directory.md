@@ -8,4 +8,6 @@
 
 **Fix.** While some top-level entry remains, a renamed file or an older index shows that no reset took place. `EmptiedRootScenarioTest.deletesBeside*` has both.
 
+**Cost.** Not measured.
+
 **Test.** `deletes_return_beside_kept_directory.py`.

@@ -8,4 +8,6 @@ Found by the model test `RedundancyReportTest`, seed 910136.
 
 **Fix.** A server confirms only the listed ranges that it has whole.
 
+**Cost.** Not measured.
+
 **Test.** That seed, which the test always runs.

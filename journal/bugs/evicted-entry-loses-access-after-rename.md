@@ -7,4 +7,4 @@ The same happens to the file if its own user renames the directory in the mount.
 
 **Cause.** `FormerAccess` stores a file's template only under its path, which no rename updates. A directory's template under its node serves only a node that was made from it.
 
-**Fix.** Open.
+**Fix.** [The fix's record](evicted-entry-loses-local-rights.md) has the rule, its cost and the tests.

@@ -8,4 +8,6 @@
 
 **Fix.** Only files that the history does not match count as exchanged: `CopiedRootScenarioTest.exchangeWithAFormerVersion*`.
 
+**Cost.** Not measured.
+
 **Test.** `exchange_after_copy_loses_version.py`.

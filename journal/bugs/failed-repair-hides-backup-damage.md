@@ -9,4 +9,6 @@ succeeded, `verify` only warned that the file was "never copied", and exited wit
 
 **Fix.** A complete record stays, as it does for bases and commits.
 
+**Cost.** Not measured.
+
 **Test.** `MilestoneScenarioTest#failedRepairHidesNoDamageOfItsBackup`.

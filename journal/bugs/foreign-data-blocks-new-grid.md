@@ -12,4 +12,6 @@ every attempt, and `RecoveryRule` needs the log of every reachable peer in a new
 **Fix.** The first start puts the grid's ID into `data/`, as the name of an empty file, and a start beside another grid's fails. A disk that only earlier releases
 have used has no such file, and is not recognized. An unknown folder in the store is no evidence: the home may be a backup that predates it.
 
+**Cost.** Not measured.
+
 **Tests.** `GridMarkerTest`; `regressions/load/foreign_data_blocks_new_grid.py`

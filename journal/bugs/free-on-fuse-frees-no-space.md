@@ -11,4 +11,6 @@
 **Not changed.** Each pin and free still adds a copy on such a drive, and the cache size does not limit those. Nothing proves that another machine has closed a file, so only a user may
 delete it. Installing the retained file again at the next pin would save the space, and was not attempted.
 
+**Cost.** Not measured.
+
 **Tests.** `OnDemandScenarioTest#freeReportsNoSpace*`; the script.

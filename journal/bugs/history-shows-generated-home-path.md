@@ -10,4 +10,6 @@ created where another has moved away has a random home, which no user has seen.
 **Regression** (U34), seen by the promise checker. Without a source path, that KEEP was listed as a choice: the expired version once more, under the renamer's name.
 A checkpoint's KEEP without a source path is now omitted if it has a guard or a later link than its version's SAVE. A choice in a renamed file whose SAVE is gone is omitted too; its version is still listed.
 
+**Cost.** Not measured.
+
 **Tests.** `PathChangeTest`; `HistoryLookupScenarioTest#renameFromBeforeTheRetention*`.

@@ -8,4 +8,6 @@
 
 **Fix.** A file that may be a part of its version is a conflict, whatever its time: `CopiedRootScenarioTest.partOfAnInterruptedCopy*`.
 
+**Cost.** Not measured.
+
 **Test.** `interrupted_copy_publishes_truncated_file.py`.

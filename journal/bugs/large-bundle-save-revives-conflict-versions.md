@@ -6,6 +6,6 @@
 
 **Cause.** `RecreatedDirectories.getLossTest` looks for a conflict only among the 32 sampled files.
 
-**Fix.** Open.
+**Fix.** The search for a conflict goes beyond the sample (68d851f5). Its cost is not measured. See [the rule](replacement-removes-renamed-version.md).
 
 **Test.** `large_bundle_save_revives_conflict_versions.py`.

@@ -8,4 +8,6 @@ Found by a model that read the manual; reproduced in a scenario.
 
 **Fix.** The limit exempts what the administrator signs. Servers of 045537e3 still refuse it.
 
+**Cost.** Not measured.
+
 **Test.** `RequestTest#limitOfMilestonesExemptsAnArchive`. A scenario with 1,000 whole milestones passed too; at 50 s it is too slow to keep.

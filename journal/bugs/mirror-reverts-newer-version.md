@@ -8,4 +8,6 @@
 
 **Fix.** 5a9d86ef also requires that the change time of the file is within 100 ms of its modification time.
 
+**Cost.** Not measured.
+
 **Test.** `mirror_reverts_newer_version.py`.

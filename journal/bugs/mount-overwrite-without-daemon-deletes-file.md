@@ -6,4 +6,4 @@
 
 **Cause.** `OverlayTree.deleteFile` needs no daemon for a file that was read. The lookup before the creation asks the daemon for an absent entry, and fails.
 
-**Fix.** Open.
+**Fix.** [The fix's record](mount-overwrite-without-daemon.md) has the rule, its cost and the test.

@@ -8,4 +8,4 @@ An edit that reads the backup, as Python's `fileinput` does, conflicts with the 
 **Cause.** `OverlayTree.renamePath` marks its source as unseen. Only the row's removal or a save takes that mark: neither a read of the renamed file nor its return does.
 `UnseenVersions.observeCapture` also applies it if the version survives under its new name, and if the new file is another synced one.
 
-**Fix.** Open.
+**Fix.** Only a rename to a backup name marks the old name, and a read or a further rename withdraws that (a59d0267). Its cost is not measured. See [the rule](mount-backup-save-replaces-unread-version.md).

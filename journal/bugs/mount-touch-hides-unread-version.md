@@ -6,4 +6,6 @@
 
 **Cause.** `UnreadFiles.containsFile` requires the size and time of the download, which the mount's own `utimens` and append change. After a rename, `UnseenVersions.markPath` does nothing until the new name has a row.
 
-**Fix.** Open.
+**Fix.** A `touch` keeps the file unread (3ecedb68). Its cost is not measured.
+
+**Open.** The append and the rename. Not attempted.

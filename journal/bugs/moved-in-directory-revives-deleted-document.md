@@ -7,4 +7,4 @@
 **Cause.** `LoadedDocuments.observeNewDocument` takes every file whose last change precedes the start for one of the stop, but the move of a directory changes none of its files' times.
 `vanishedPaths` outlasts the first scan, and no longer requires the same directory.
 
-**Fix.** Open.
+**Fix.** The new file's directory must be in the first scan (a59d0267). Its cost is not measured. See [the rule](deleted-unread-version.md).

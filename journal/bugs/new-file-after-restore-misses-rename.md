@@ -11,4 +11,6 @@ Without the second condition, the script failed in 2 of 6 runs: the directory lo
 
 **Wrong guess.** That the merge overtook the scan. A slow scan did not show it, and a slow search of the history did.
 
+**Cost.** Not measured.
+
 **Tests.** `CopiedRootScenarioTest.newFilesAndEditsFollow*`; `new_file_after_restore_misses_rename.py`.

@@ -8,4 +8,8 @@
 
 **Fix.** The steps first leave the folder, which needs no server and makes those files writable. The product is unchanged.
 
+**Cost.** One more step.
+
+**Open.** The former steps still publish the mode.
+
 **Tests.** `load/new_grid_publishes_claim_mode.py`, which follows the new steps.

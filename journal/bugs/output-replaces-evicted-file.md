@@ -9,4 +9,6 @@ version on every device, with no conflict. At the path of a file that was never 
 
 **Fix.** The daemon refuses an output at a path that a joined folder has, on this device or not. `backup restore` runs without a daemon, and cannot know that.
 
+**Cost.** Not measured.
+
 **Test.** `output_replaces_evicted_file.py`.

@@ -9,4 +9,4 @@ Other files keep a second pin at a former name.
 **Cause.** Not traced. Each of the last two renames makes a new node, and `PinnedPaths` follows only one generation. It probably misses the `refreshPin` in between, which
 only a change of the local row triggers. The claim's protection changes the timing of that install.
 
-**Fix.** Open.
+**Fix.** A path without nodes leaves its pin alone (98d52276). [The fix's record](pin-lost-in-rename.md) has the traced cause, the cost and the tests.

@@ -19,4 +19,6 @@ The tests of a lost queue, run with a rebuild, found three more. They are in `Co
 
 **Open.** Of seeds 1001 to 1200, run without checkpoints, 1068 fails: a restored home keeps a file owner-only after a colleague has replaced it by a readable one. It was not traced.
 
+**Cost.** Not measured.
+
 **Tests.** `RecoveryPropertyScenarioTest.recoveriesChangeNothing`. `-Dflette.firstSeed` and `-Dflette.seedCount` select other random histories.

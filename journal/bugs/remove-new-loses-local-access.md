@@ -14,4 +14,6 @@ For a milestone, the history of its time supplies that node.
 **Open.** That history may have expired. A directory is created without a source, so it loses its own rights, pin and exclusion. Exchanged files keep the rights of their paths.
 The complete fix is to rename nodes back, as the undo does. That was not attempted.
 
+**Cost.** Not measured.
+
 **Test.** `remove_new_loses_local_access.py`, also with `milestone`. The open cases are from reading; of those, only the pin has a script.

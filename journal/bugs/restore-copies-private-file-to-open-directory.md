@@ -6,4 +6,4 @@
 
 **Cause.** `WorkingCopyDestination.replaceFile` writes the present version to the directory of the former path, and restricts it only if that directory is absent.
 
-**Fix.** Open.
+**Fix.** The copy is owner-only if its file's directory was (b0091e36). [The rule's record](interrupted-restore-loses-moved-file.md) has the cost and the test.

@@ -8,4 +8,6 @@
 
 **Fix.** Such a rule is refused only below `/data`, `/export`, `/opt`, `/root`, `/tmp`, `/usr` or `/var`. `PathFilterTest` has both kinds.
 
+**Cost.** Not measured.
+
 **Test.** `rule_with_root_name_blocks_new_files.py`.

@@ -18,7 +18,7 @@ delay of 2.5 s at the other sites, a version depended on the writer's site. The 
 **Fix.** The timeout is gone. If the timely servers cannot meet the limit, the write waits for the overdue ones, and probes them. It gives up the limit only for
 a closed connection, a failed request, or a disk that its server reports as full or stalled. 12 of 12 runs pass. At 10 KB/s and less, the servers' own replication fails, and the limit is still waived.
 
-**Cost.** A save is as slow as the links to the other sites. If all of them fall silent, it waits up to 10 s for their connections to close. Three saves took 103 s instead of 74 while all their disks hung,
+**Cost.** A save is as slow as the links to the other sites. If all of them fall silent, it waits for their connections to close, which has no bound of 10 s: a tester's save took 29.5 s while uploads to another site were dropped. Three saves took 103 s instead of 74 while all their disks hung,
 and 279 s instead of 104 while each disk operation took 9 s.
 
 **Tests.** `SiteScenarioTest#writerSpreadsFilesOverSitesWithSlowLinks` and `#disksOfOtherSitesThatNeverAnswerBlockNoSave`.

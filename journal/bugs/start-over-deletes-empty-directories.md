@@ -8,4 +8,6 @@
 
 **Fix.** A root without any recorded entry is emptied even if it had no file, unless one of its directories has a recorded inode. `EmptiedRootScenarioTest.treeWithoutFiles*` has both.
 
+**Cost.** Not measured.
+
 **Test.** `start_over_deletes_empty_directories.py`.

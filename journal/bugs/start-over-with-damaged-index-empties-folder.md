@@ -11,4 +11,6 @@
 **Open.** A store that has never flushed its log recovers whole without its `.db` file. No index is lost then, so the deletes are ordinary ones. The script failed so in 3 of 5 runs.
 Treating that as damage was not attempted: the servers' stores share the code, and need the recovery.
 
+**Cost.** Not measured.
+
 **Test.** `start_over_with_damaged_index_empties_folder.py`.

@@ -8,6 +8,8 @@ Found by the model test `RedundancyReportTest`, seed 900055.
 
 **Fix.** Whichever read ends the full state tells repair at once.
 
+**Cost.** Not measured.
+
 **Test.** `RedundancyReportTest#substituteThatHasJustGotSpaceCountsAsIncomplete`, and the seed.
 
 **Wrong guess.** The first test passed without the fix: a server that learns of its full disk from a refused repair keeps that task queued.

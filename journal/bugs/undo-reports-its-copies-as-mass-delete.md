@@ -6,4 +6,4 @@
 
 **Cause.** Each new file has the content of a deleted one and a needed path, so `DeviceUndo.removeIfPathIsNeeded` publishes a copy of it in the root, also where the two paths are equal. The copies' deletes count.
 
-**Fix.** Open.
+**Fix.** `SegmentDeletes` omits the copies (8e7e8813). They are still published; [the rule's record](interrupted-restore-loses-moved-file.md) has that cost and the test.

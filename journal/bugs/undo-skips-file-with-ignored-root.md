@@ -6,4 +6,6 @@
 
 **Cause.** `DeviceUndo.getCopyPath` always puts the temporary copy in the folder's root, where a rule can cover it.
 
-**Fix.** Open.
+**Fix.** The copy then goes to the nearest directory that the undo neither renames nor removes (66d895eb). [The rule's record](interrupted-restore-loses-moved-file.md) has the cost and the test.
+
+If it is ignored there too, as with the argument `recreated`, the undo makes no copy (004ee49b). A crash can then leave the file without a name, which is open.

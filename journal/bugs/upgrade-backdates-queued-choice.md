@@ -8,4 +8,6 @@
 
 **Fix.** The choice has the time of the upgrade, or of the path's first queued save. A restore to a time between the choice and the upgrade therefore writes both versions.
 
+**Cost.** Not measured.
+
 **Test.** That script.

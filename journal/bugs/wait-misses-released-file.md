@@ -8,4 +8,6 @@ Found by the simulator: seeds 3105035 and 3111254 on 0b4be7ca.
 
 **Fix.** A wait starts again if a release has happened since its call. That includes the wait before a milestone.
 
+**Cost.** Not measured.
+
 **Test.** `CollectedVersionScenarioTest#runningWaitCoversAFileThatIsReleasedMeanwhile`. With the fix, both seeds pass on their commit.
