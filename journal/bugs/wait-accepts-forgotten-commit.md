@@ -16,6 +16,9 @@ and write to holders that rebalancing has relieved. The holders have prepared th
 
 **Cost.** After such a loss or restore, a wait lasts while a holder of the device's recent commits is down, up to `repair_after`.
 
+**Regression.** At first only a wait asked. An independent tester (a model) showed that one stopped server then held a wait days after a rebuild that had reached all servers.
+The device now also asks in the background (`#waitLongAfterARebuild*`).
+
 **Wrong guess.** The log line "rebuilding the index after a restore" in that trace was another device's.
 
 A rebuild that discards the merged state empties the set, because the servers may have lost such a commit since.

@@ -160,6 +160,7 @@ final class FolderStatusReporter {
 
   private Optional<String> findConfirmationProblem() {
     return context.log().isConfirmationDelayed()
+            && !context.index().getMetadata().getUnconfirmedDots().isEmpty()
         ? Optional.of(
             "fewer than 10 reachable servers have changes that this device sent before its index was lost or restored; they count as saved once the servers return or repair them")
         : Optional.empty();

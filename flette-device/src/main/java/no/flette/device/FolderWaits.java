@@ -9,11 +9,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import no.flette.core.DotSet;
 import no.flette.device.claims.ClaimProtection;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.index.merged.IndexMetadata;
 import no.flette.device.index.rows.PathSet;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.work.BlockedPath;
@@ -106,23 +104,10 @@ record FolderWaits(
           List<BlockedPath> unsaved = status.listBlocked(BlockedPath.Kind.UNSAVED);
           return composeCancellable(
               composeCancellable(
-                  context.generations().awaitWork(ACKNOWLEDGEMENT), _ -> confirmForgottenCommits()),
+                  context.generations().awaitWork(ACKNOWLEDGEMENT),
+                  _ -> ForgottenCommits.awaitConfirmation(context)),
               _ -> CompletableFuture.completedFuture(unsaved));
         });
-  }
-
-  /** A file that matches a commit of a lost outbox is saved only once 10 servers have that. */
-  private CompletableFuture<Void> confirmForgottenCommits() {
-    IndexMetadata metadata = context.index().getMetadata();
-    DotSet dots = metadata.getUnconfirmedDots();
-    return dots.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : composeCancellable(
-            context.log().awaitConfirmation(dots),
-            _ -> {
-              metadata.setUnconfirmedDots(metadata.getUnconfirmedDots().computeDifference(dots));
-              return CompletableFuture.completedFuture(null);
-            });
   }
 
   /**

@@ -11,7 +11,6 @@ import no.flette.core.Segment;
 import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.merged.IndexMetadata;
 import no.flette.device.rebuild.LogReplay;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.recovery.ForgottenSaves;
@@ -33,6 +32,7 @@ final class LogReceiver implements FolderLog.Listener {
   private final FolderIndex index;
   private final PostponedInstalls postponed;
   private final CheckpointMerger merger;
+  private final ForgottenCommits forgottenCommits;
 
   LogReceiver(FolderContext context, FolderEngine engine, Rebuild rebuild) {
     this.context = context;
@@ -40,6 +40,7 @@ final class LogReceiver implements FolderLog.Listener {
     this.replay = rebuild.replay();
     this.hiddenSaves = new HiddenSaves(context, engine, rebuild);
     this.index = context.index();
+    this.forgottenCommits = new ForgottenCommits(context);
     this.postponed = new PostponedInstalls(context, engine);
     this.merger = new CheckpointMerger(context, engine::reportTruncation, this::installCheckpoint);
   }
@@ -58,7 +59,7 @@ final class LogReceiver implements FolderLog.Listener {
 
     engine.getRestoreDetector().observeSegment(committed);
     boolean isForgotten = ForgottenSaves.isForgotten(context, committed);
-    recordUnconfirmedDots(committed);
+    forgottenCommits.observeSegment(committed);
 
     context.filterLoader().observeSegment(segment, isLive);
     replay.addSegment(segment, isLive);
@@ -68,16 +69,6 @@ final class LogReceiver implements FolderLog.Listener {
           .getMetadata()
           .setForgottenDots(index.getMetadata().getForgottenDots().computeUnion(segment.getDots()));
       engine.getForgottenOperations().removePublished(committed);
-    }
-  }
-
-  /** An own segment comes from the log only if the outbox is lost. A join has no outbox to lose. */
-  private void recordUnconfirmedDots(CommittedSegment committed) {
-    IndexMetadata metadata = index.getMetadata();
-    if (committed.author().equals(context.deviceName())
-        && !(metadata.isJoin() && metadata.isRebuilding())) {
-      metadata.setUnconfirmedDots(
-          metadata.getUnconfirmedDots().computeUnion(committed.segment().getDots()));
     }
   }
 
@@ -166,6 +157,7 @@ final class LogReceiver implements FolderLog.Listener {
 
   /** Resumes the projection of moved directories, and requests the installs that it causes. */
   void startProjection() {
+    forgottenCommits.scheduleConfirmation();
     index.setProjectionObserver(path -> {
       // A sweep follows a checkpoint.
       if (!index.isMergingCheckpoint()) {

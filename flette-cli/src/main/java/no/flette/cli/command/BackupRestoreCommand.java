@@ -108,7 +108,7 @@ final class BackupRestoreCommand extends BackupReadCommand {
     if (archive == null) {
       return null;
     }
-    if (milestones.precedesPartialRun(timeMillis)) {
+    if (milestones.isCoveredByPartialRun(timeMillis)) {
       if (allowsPartialView) {
         return null;
       }
@@ -116,6 +116,10 @@ final class BackupRestoreCommand extends BackupReadCommand {
           "the folder was reopened after its archive, and no later run is complete; --allow-partial restores what they copied, and --milestone %s the archive"
               .formatted(archive.id()));
     }
+    checkGap(
+        Optional.of(
+                "the folder was reopened after its archive, and the backup may lack any later change")
+            .filter(_ -> milestones.precedesPartialRun(timeMillis)));
     checkGap(milestones.findGap(timeMillis));
     return archive.id();
   }

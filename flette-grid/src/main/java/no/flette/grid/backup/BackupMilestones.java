@@ -53,14 +53,32 @@ public record BackupMilestones(BackupCatalog catalog) {
    * was reopened, and an incomplete run has copied some of its later changes.
    */
   public boolean precedesPartialRun(long timeMillis) {
+    return !listLaterRuns(timeMillis).isEmpty();
+  }
+
+  /** Returns whether the last such run has every change of that archive. */
+  public boolean isCoveredByPartialRun(long timeMillis) {
+    List<BackupCatalog.Run> runs = listLaterRuns(timeMillis);
+    return !runs.isEmpty()
+        && runs.getLast()
+            .vector()
+            .containsAll(
+                Objects.requireNonNull(indexFinalArchives().floorEntry(timeMillis))
+                    .getValue()
+                    .pages()
+                    .vector());
+  }
+
+  private List<BackupCatalog.Run> listLaterRuns(long timeMillis) {
     NavigableMap<Long, BackupCatalog.MilestoneCopy> archives = indexFinalArchives();
     Long archiveMillis = archives.floorKey(timeMillis);
     Long nextMillis = archives.higherKey(timeMillis);
-    return archiveMillis != null
-        && archiveMillis < timeMillis
-        && catalog.runs.stream()
+    return archiveMillis == null || archiveMillis == timeMillis
+        ? List.of()
+        : catalog.runs.stream()
             .filter(run -> run.wasOpen() && run.timeMillis() > archiveMillis)
-            .anyMatch(run -> nextMillis == null || run.timeMillis() < nextMillis);
+            .filter(run -> nextMillis == null || run.timeMillis() < nextMillis)
+            .toList();
   }
 
   private NavigableMap<Long, BackupCatalog.MilestoneCopy> indexFinalArchives() {

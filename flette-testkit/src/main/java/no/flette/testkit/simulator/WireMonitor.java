@@ -126,7 +126,8 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
 
   /** A writer publishes the operations of a lost segment again, and acknowledges that commit. */
   private boolean isReplaced(Segment segment) {
-    return segment.preparers.stream()
+    return !segment.paths.isEmpty()
+        && segment.preparers.stream()
                 .filter(server -> !segment.lackingServers.contains(server))
                 .count()
             < FRAGMENT_COUNT

@@ -153,6 +153,23 @@ class LostCommitScenarioTest extends BaseScenarioTest {
     assertThat(frames).noneMatch(frame -> frame.getRequest().hasPutCheckpoint());
   }
 
+  @Test
+  void waitLongAfterARebuildNeedsNoHolderOfItsCommits() throws IOException {
+    writeAndSync(alpha, "new", "new");
+    alpha.wipeIndexAndJournal();
+    alpha.startProcess();
+    runFor(20);
+    cluster
+        .getServers()
+        .subList(0, SERVER_COUNT - 9)
+        .forEach(server -> server.getNode().crashNode());
+
+    CompletableFuture<Void> wait = alpha.getProgram().awaitAcknowledged();
+    runFor(10);
+
+    assertThat(wait).isCompleted();
+  }
+
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false"})
   void waitAfterALostOutboxNeedsTenServers(boolean isImage, boolean isRestarted)

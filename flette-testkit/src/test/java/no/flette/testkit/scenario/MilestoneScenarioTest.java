@@ -329,6 +329,9 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(runBackup().problems()).isNotEmpty();
 
     assertThat(new BackupMilestones(loadBackup()).precedesPartialRun(Long.MAX_VALUE)).isTrue();
+    assertThat(new BackupMilestones(loadBackup()).isCoveredByPartialRun(Long.MAX_VALUE))
+        .as("a run that read no log covers the archive")
+        .isFalse();
   }
 
   @Test
