@@ -8,6 +8,6 @@ Found by: an independent tester (a model).
 **Cause.** Only a wait calls `FolderWaits.confirmForgottenCommits`. Without one, the dots stay unconfirmed until a checkpoint covers them, which takes up to 1/8 of the retention,
 3.75 days by default. In that time every outage of one of their holders blocks all users of `FolderWaits` until `repair_after`.
 
-**Fix.** Open.
+**Fix.** The device confirms those commits in the background, 5 s after it has merged them and after each start. A wait still depends on holders that were down all that time. `LostCommitScenarioTest#waitLongAfterARebuild*` tests it; only the script was seen to fail without the fix.
 
 **Tests.** `regressions/load/forgotten_commits_block_wait.py`
