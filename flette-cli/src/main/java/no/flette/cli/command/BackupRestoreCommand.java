@@ -108,7 +108,7 @@ final class BackupRestoreCommand extends BackupReadCommand {
     if (archive == null) {
       return null;
     }
-    if (milestones.isCoveredByPartialRun(timeMillis)) {
+    if (milestones.lacksChangeOfPartialRun(timeMillis)) {
       if (allowsPartialView) {
         return null;
       }

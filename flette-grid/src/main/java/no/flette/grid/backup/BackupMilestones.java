@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
 import no.flette.grid.milestone.Milestone;
 import no.flette.grid.milestone.MilestoneReader;
 import no.flette.grid.trust.Checkpoints;
@@ -56,17 +57,15 @@ public record BackupMilestones(BackupCatalog catalog) {
     return !listLaterRuns(timeMillis).isEmpty();
   }
 
-  /** Returns whether the last such run has every change of that archive. */
-  public boolean isCoveredByPartialRun(long timeMillis) {
+  /** Returns whether such a run has copied any change. */
+  public boolean lacksChangeOfPartialRun(long timeMillis) {
     List<BackupCatalog.Run> runs = listLaterRuns(timeMillis);
-    return !runs.isEmpty()
-        && runs.getLast()
-            .vector()
-            .containsAll(
-                Objects.requireNonNull(indexFinalArchives().floorEntry(timeMillis))
-                    .getValue()
-                    .pages()
-                    .vector());
+    if (runs.isEmpty()) {
+      return false;
+    }
+    int firstIndex = catalog.runs.indexOf(runs.getFirst());
+    DotSet earlierDots = firstIndex == 0 ? DotSet.EMPTY : catalog.runs.get(firstIndex - 1).vector();
+    return !earlierDots.containsAll(runs.getLast().vector());
   }
 
   private List<BackupCatalog.Run> listLaterRuns(long timeMillis) {

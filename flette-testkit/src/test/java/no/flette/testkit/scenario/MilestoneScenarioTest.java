@@ -315,23 +315,27 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(report.problems()).as("%s", report).anyMatch(problem -> problem.contains("plan"));
   }
 
-  @Test
-  void partialRunSupersedesAnArchiveOnlyIfTheFolderWasReopened() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialRunSupersedesAnArchiveOnlyIfTheFolderWasReopened(boolean isChanged)
+      throws IOException {
     saveFile();
+    runBackup();
     archiveFolder("archive", _ -> true);
     runBackup();
     assertThat(new BackupMilestones(loadBackup()).precedesPartialRun(Long.MAX_VALUE)).isFalse();
     changeMembership(edit -> edit.cancelRetirement(getFolderId()));
     runFor(10);
-    writeAndSync(alpha, "set/plan", "second");
+    if (isChanged) {
+      writeAndSync(alpha, "set/plan", "second");
+    }
     cluster.getServers().subList(2, SERVER_COUNT).forEach(server -> server.getNode().crashNode());
 
     assertThat(runBackup().problems()).isNotEmpty();
 
     assertThat(new BackupMilestones(loadBackup()).precedesPartialRun(Long.MAX_VALUE)).isTrue();
-    assertThat(new BackupMilestones(loadBackup()).isCoveredByPartialRun(Long.MAX_VALUE))
-        .as("a run that read no log covers the archive")
-        .isFalse();
+    assertThat(new BackupMilestones(loadBackup()).lacksChangeOfPartialRun(Long.MAX_VALUE))
+        .isEqualTo(isChanged);
   }
 
   @Test
