@@ -35,7 +35,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 |---|---|---|
 | Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py`, in group `race` |
 | Loss | [E5 and E15 with a conflict](bugs/conflict-makes-recreated-directory-a-save.md) | `conflict_makes_recreated_directory_a_save.py` |
-| Loss | [A queued save replaces a later save in a copy](bugs/save-after-copy-loses-to-queued-save.md) | `save_after_copy_loses_to_queued_save.py` |
 | Loss | [An overwrite in the mount after an append or a rename](bugs/mount-touch-hides-unread-version.md) | `mount_touch_hides_unread_version.py` |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
 | Loss | [A crash during an undo whose temporary copy is ignored](bugs/interrupted-restore-loses-moved-file.md) | `InterruptedRestoreScenarioTest#undoWithIgnoredCopies*` |

@@ -340,7 +340,19 @@ public final class FileMatcher {
         && !CopyNames.hasMarker(PathKeys.getName(entry.path()))
         && !isLive(entry, version.dot())
         && records.getKnowledge().containsDot(version.dot())
-        && !version.dot().equals(records.getTable().findUncheckedDot(entry.path()));
+        && (!version.dot().equals(records.getTable().findUncheckedDot(entry.path()))
+            || postdatesQueuedSave(entry.path(), file));
+  }
+
+  /**
+   * Returns whether {@code file} was saved after the copy, over a queued save that is still live.
+   * The record of {@code path} then has the queued save's base, which {@code file} does not show.
+   */
+  private boolean postdatesQueuedSave(String path, LocalFile file) {
+    return !file.isDirectory()
+        && postdatesCopy(file)
+        && index.getEntry(path).getLive().stream()
+            .anyMatch(live -> records.getTable().hasQueuedSave(path, Snapshot.ofItem(live.item())));
   }
 
   /** Only the probe of a match adds such permissions. */
@@ -352,7 +364,7 @@ public final class FileMatcher {
 
   /** Omits a dot that a rename has left live at its old path. */
   private @Nullable Dot findShownDot(String path, LocalFile file) {
-    if (isNewDirectory(path, file)) {
+    if (isNewDirectory(path, file) || postdatesQueuedSave(path, file)) {
       return null;
     }
     Dot dot = records.getTable().findDot(path, file.snapshot());

@@ -163,6 +163,20 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  void saveOfThePublishedContentReplacesAQueuedSave() throws IOException {
+    runCommands("write plan issued");
+    runCommandsWithoutSync("pause; write plan draft");
+    runFor(SETTLE_SECONDS);
+    gamma.getNode().crashNode();
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    runFor(1);
+    gamma.writeText("plan", "issued");
+    gamma.startProcess();
+    runCommands("resume");
+    assertEverywhere(Map.of("plan", "issued"));
+  }
+
+  @Test
   void formerVersionInAnIncrementalMirrorReplacesNothing() throws IOException {
     runCommands("write plan first; write plan second");
     gamma.getNode().crashNode();
