@@ -68,12 +68,12 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Wrong | A backup from within 1 s of a directory's rename reverts a later rename | None |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | None |
-| Wrong, caused | [`--allow-partial` drops the archive of a reopened folder](bugs/allow-partial-omits-archived-files.md) | `allow_partial_omits_archived_files.py` |
+| Wrong, caused | [`--allow-partial` does not merge an archive with a later partial run](bugs/allow-partial-omits-archived-files.md) | None |
 | Wrong, caused | [A restore skips the files of a replaced directory](bugs/restore-skips-replaced-directory.md) | `restore_skips_replaced_directory.py` |
 | Wrong | [`--remove-new` ends a renamed directory's pin](bugs/remove-new-loses-pin-of-renamed-directory.md); not attempted | `remove_new_loses_pin_of_renamed_directory.py` |
 | Wrong | The plan with rebalancing, on 0b4be7ca: a renamed file was deleted, and a version that was saved after the rename was restored under the first name | None |
 | Wrong | [Equal files on two pages of an output are written twice](restore-model.md#runs) | `RestorePlanScenarioTest#equalFilesAcrossPages*` |
-| Hang, caused | [One stopped server blocks waits long after a rebuild](bugs/forgotten-commits-block-wait.md) | `forgotten_commits_block_wait.py` |
+| Hang, caused | [A server that has been down since a rebuild blocks waits](bugs/forgotten-commits-block-wait.md) | None |
 | Hang | U31: a busy device is minutes behind | None |
 | Hang | [Deletes wait for the hashing after a join, and changes for a saturated disk](bugs/backlog-misses-deadline.md) | None |
 | Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | None |
@@ -90,6 +90,7 @@ Leads, which are not confirmed:
 - The page's "Publish withheld files" also publishes paths that it does not list.
 - `flette changes` shows the saves of bundles as a mass delete.
 - `bin/package` has a timeout of 30 s, which failed under load.
+- A mirror that copies a file within 100 ms of its save [may still pass for a save](bugs/mirror-reverts-newer-version.md).
 - A restart during the merge of a forgotten checkpoint has no test.
 - `ForgottenOperations` drops evidence beyond 200,000 paths.
 - A rename that a full queue postpones at a start may hold the first scan, and so all installs.

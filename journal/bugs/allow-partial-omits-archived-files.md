@@ -10,4 +10,6 @@ Found by: an independent tester (a model).
 
 **Fix.** `--allow-partial` takes the partial runs only if they have copied any change. Two comparisons with the archive's vector failed, because a milestone's vector has no meaning. Archive and runs are not merged, so such a restore can still lack archived files; it warns that its view is partial. Otherwise it restores the archive, with a warning. `MilestoneScenarioTest#partialRun*` tests that rule.
 
+**Cost.** Not measured.
+
 **Tests.** `regressions/load/allow_partial_omits_archived_files.py`

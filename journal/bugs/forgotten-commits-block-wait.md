@@ -10,4 +10,6 @@ Found by: an independent tester (a model).
 
 **Fix.** The device confirms those commits in the background, 5 s after it has merged them and after each start. A wait still depends on holders that were down all that time. `LostCommitScenarioTest#waitLongAfterARebuild*` tests it; only the script was seen to fail without the fix.
 
+**Cost.** Not measured.
+
 **Tests.** `regressions/load/forgotten_commits_block_wait.py`
