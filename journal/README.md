@@ -10,7 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 | The device | [packages](device-packages.md), [reconciler](reconciler.md), [operation queue](operation-queue.md), [capture](capture.md), [working copy](working-copy.md), [open files](open-files.md), [stale saves](stale-saves.md), [claims](claims.md), [ignore rules](ignore-rules.md), [unintended deletes](unintended-deletes.md), [lost index](lost-index.md), [recovery journal](recovery-journal.md), [restores](restores.md), [catching up](catching-up.md), [sync method](sync-method.md), [index store](index-store.md), [store damage](store-damage.md), [windows](windows.md), [web page](web-page.md) |
 | Transfers | [commit protocol](commit-protocol.md), [erasure coding](erasure-coding.md), [chunking](chunking.md), [transfer scheduler](transfer-scheduler.md), [resumable transfers](resumable-transfers.md), [relay upload](relay-upload.md), [transport](transport.md), [subscriptions](subscriptions.md), [placement](placement.md) |
 | The grid | [server store](server-store.md), [garbage collection](garbage-collection.md), [recovery and repair](recovery-and-repair.md), [damaged servers](damaged-servers.md), [full servers](full-servers.md), [rebalancing](rebalancing.md), [an aged grid](aged-grid.md), [site loss](site-loss.md), [the model of its reports](status-model.md), [backup](backup.md), [enrollment](enrollment.md), [folder retirement](folder-retirement.md), [milestones](milestones.md), [files on demand](on-demand.md), [protocol upgrade](protocol-upgrade.md), [installation](installation.md) |
-| Speed and size | [why 0.2 has no speed work](speed-gate.md), [baseline](baseline.md), [syncthing](syncthing.md), [benchmark runs](benchmark-runs.md), [office benchmark](office-benchmark.md), [save latency](save-latency.md), [bulk throughput](bulk-throughput.md), [reader throughput](reader-throughput.md), [large files](large-files.md), [import heap](import-heap.md), [footprint](footprint.md), [start up](start-up.md), [restart](restart.md), [scale](scale.md), [the firm](firm.md), [single changes](single-changes.md), [correctness cost](correctness-cost.md), [regressions](regressions.md) |
+| Speed and size | [where the time goes](where-the-time-goes.md), [why 0.2 has no speed work](speed-gate.md), [baseline](baseline.md), [syncthing](syncthing.md), [benchmark runs](benchmark-runs.md), [office benchmark](office-benchmark.md), [save latency](save-latency.md), [bulk throughput](bulk-throughput.md), [reader throughput](reader-throughput.md), [large files](large-files.md), [import heap](import-heap.md), [footprint](footprint.md), [start up](start-up.md), [restart](restart.md), [scale](scale.md), [the firm](firm.md), [single changes](single-changes.md), [correctness cost](correctness-cost.md), [regressions](regressions.md) |
 | Checks | [simulator](simulator.md), [promise checker](promise-checker.md), [fuzzing](fuzzing.md), [wider checks](wider-checks.md), [stricter oracles](stricter-oracles.md), [narrowed exemptions](narrowed-exemptions.md), [expectation review](expectation-review.md), [final check](final-check.md), [checks of the tree model](tree-model-checks.md), [reconciler review](reconciler-review.md) |
 
 [pending/](pending/README.md) has changes that are written but not applied.
