@@ -53,3 +53,17 @@ It has nearly all fixes that followed `045537e3`. The two alternated, three time
 
 Both got slower from run to run. Only the median of S1's import is outside the earlier release's range, by 1 s. The fixes were not timed one by one,
 and neither row has a start, whose first installs now wait for the first scan.
+
+## Commit `09fd2354`
+
+The same method and machine type, with the later fixes too.
+
+| Figure | `045537e3` | `09fd2354` | Medians |
+|---|---|---|---|
+| S1, save p99 | 332, 385, 463 ms | 368, 352, 366 ms | 385; 366 |
+| S1, save p50 | 114, 104, 104 ms | 87, 93, 99 ms | 104; 93 |
+| S1, duration of the import | 20.5, 20.3, 20.9 s | 18.5, 21.0, 21.7 s | 20.5; 21.0 |
+| S3, import | 14.5, 14.4, 15.7 s | 16.1, 13.9, 13.9 s | 14.5; 13.9 |
+| S3, the writer's CPU | 44.0, 46.3, 47.7 s | 49.8, 42.9, 42.9 s | 46.3; 42.9 |
+
+These rows show no cost. They have no delete, restore, rebuild or second site, so they do not measure the added sync before a delete, the reads of a directory's restore, or the wait for a slow site.
