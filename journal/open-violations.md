@@ -323,6 +323,9 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 9c1c8a67 | 2,730,001 to 2,736,000 | 12 | 11 |
 | 22288dac | 2,740,001 to 2,750,000 | 12 | 6 |
 | 0b4be7ca | 3,100,001 to 3,120,000 | 20 | 8 |
+| 09fd2354 | 3,200,001 to 3,204,000 | 5 | 3 |
+
+Those of 09fd2354 are not traced: 3200456 (P6), 3200771 and 3203517 (P2), 3202687 and 3202968. **So the fixes since 0b4be7ca have not lowered the rate.**
 
 0b4be7ca has the product code of 22288dac. The seeds of both were replayed on it:
 
