@@ -24,8 +24,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "long" run only with `bin/test` and its long option. -->
     <excludedGroups>long</excludedGroups>
-    <!-- One test JVM per 8 cores, and at least one: an acceptance test runs a dozen daemons. -->
-    <forkCount>0.125C</forkCount>
+    <!-- One test JVM per 4 cores, and at least one: an acceptance test runs a dozen daemons. -->
+    <forkCount>0.25C</forkCount>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepOpt:NullAway:AnnotatedPackages=no.flette -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:UnannotatedSubPackages=no.flette.*.proto</errorprone.options>
   </properties>
