@@ -248,3 +248,16 @@ The three smaller plans ran again on `d659c3eb`.
 | Power loss | 5 of P6, of 65 to 115 s, on the three devices whose imports were interrupted and written again. The run before took at most 55 s. These machines lost 6 to 32% of their CPU time; one run cannot exclude a regression. |
 | Full disks and clock jumps | None |
 | Lost indexes | 1 of INTEGRITY: U33 |
+
+### On one machine
+
+The unchanged plan ran on `77487081`, alone on a machine with 32 cores and one disk with 79 GB free. **It does not fit that machine.** The load average was 210 to 300, and tasks waited for the
+disk about 80% of the time. When the 30 minutes of the workload ended, three sampled devices had 103,000 to 124,000 of the 300,000 imported files, and the run had used 42 GB. At that rate, it needed about another hour, and more
+than the disk. So it was stopped there, and its records were checked with an empty one for the final reader. Convergence, repair, the read without 7 servers and USER_ACTION are unchecked.
+
+| Reports | Cause |
+|---|---|
+| 2 of P2 | Probably the rest of U20. Each was on a device that was catching up after a long stop, and after renames of the file's directory. Both versions were shown. |
+| 242 of P5, up to 218 s, and 40 of P6; five imports were not acknowledged by the end | Not traced one by one. The overload is the likely cause, and can hide a stall. |
+
+Its 31,451 operations and 696 faults gave no report of P1, P3, P4, a leak, the retention or an unexplained file, and no daemon exited. Those checks apply only after a device has synced, which the overload made rarer.
