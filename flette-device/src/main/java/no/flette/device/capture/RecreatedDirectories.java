@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
@@ -137,11 +136,20 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
     directories.forEach(this::removeSample);
     directories.forEach(this::addDeletedNodes);
     for (PathTask task : table.listTreeTasks(root)) {
-      if (task.change != null) {
+      if (task.change != null && !hasRemainingConflictCopy(task.path)) {
         task.change.hasRecreatedAncestor = true;
       }
     }
     return directories;
+  }
+
+  /** Such a file stays a save, because its delete would be a choice of the copy's version. */
+  private boolean hasRemainingConflictCopy(String path) {
+    return context.index().getEntry(path).copyPaths().stream()
+        .anyMatch(copyPath -> {
+          LocalFile copy = Objects.requireNonNull(context.index().getEntry(copyPath).local());
+          return copy.isConflictCopy() && !isAbsent(copyPath, copy);
+        });
   }
 
   /** Call once the ancestors of {@code path} are known to be no such directories. */
@@ -195,7 +203,7 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
         || (isInconclusive(directory)
             && table.listTreeTasks(directory).stream()
                 .map(task -> task.path)
-                .anyMatch(getLossTest(directory)));
+                .anyMatch(this::isLostVersion));
   }
 
   /** Returns the replaced directories above {@code path}, innermost first. */
@@ -251,17 +259,7 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
   }
 
   private boolean hasLostSampledFile(String directory) {
-    return getFormerFiles().getSample(directory).keySet().stream().anyMatch(getLossTest(directory));
-  }
-
-  /** A saved bundle with a conflict stays a save, because a delete there would be a choice. */
-  private Predicate<String> getLossTest(String directory) {
-    return context.index().listConflictPaths(directory + "/", 1).stream()
-                .noneMatch(path -> PathKeys.isWithin(path, directory))
-            && getFormerFiles().getSample(directory).keySet().stream()
-                .allMatch(path -> context.index().getEntry(path).copyPaths().isEmpty())
-        ? this::isLostVersion
-        : this::isLostFile;
+    return getFormerFiles().getSample(directory).keySet().stream().anyMatch(this::isLostVersion);
   }
 
   /** Returns whether the former file at {@code path} is absent, or differs from the scanned one. */
@@ -284,10 +282,12 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
 
   private boolean isLostFile(String path) {
     LocalFile row = context.index().getEntry(path).getMain();
+    return row != null && isFormerFile(row) && isAbsent(path, row);
+  }
+
+  private boolean isAbsent(String path, LocalFile row) {
     PathTask task = table.findTask(path);
-    return row != null
-        && isFormerFile(row)
-        && findScannedStat(path) == null
+    return findScannedStat(path) == null
         && (row.isRemoved() || (task != null && task.change != null && task.vanishedStat != null));
   }
 
