@@ -12,6 +12,7 @@ import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.index.rows.QueuedOperation;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -100,6 +101,35 @@ class LongQueueScenarioTest extends BaseScenarioTest {
     }
     setPaused(beta, false);
     assertEverywhere(Map.of("note", "offline save"));
+  }
+
+  @Test
+  void renameThatAFullQueuePostponesAtAStartHoldsNoOtherInstall() throws IOException {
+    setPaused(beta, true);
+    for (int number = 1; number <= 2; number++) {
+      beta.getDisk().renamePath("name" + (number - 1), "name" + number);
+      runFor(5);
+    }
+    beta.getNode().crashNode();
+    beta.getDisk().renamePath("name2", "name3");
+    alpha.writeText("note", "unrelated");
+    alpha.writeText("name0/0", "concurrent edit");
+    alpha.awaitAcknowledged();
+    cluster.getServers().subList(9, SERVER_COUNT).forEach(server -> server.getNode().crashNode());
+
+    beta.startProcess();
+    setPaused(beta, false);
+
+    waitUntil(() -> containsText(beta, "unrelated"));
+    runFor(30);
+    assertThat(beta.getFolderStatus().problems()).anyMatch(text -> text.contains("queue is full"));
+    assertThat(beta.listEntries()).doesNotContainKey("name2");
+    cluster.startServers();
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts())
+        .hasSize(FILE_COUNT + 1)
+        .containsEntry("name3/0", "concurrent edit")
+        .isEqualTo(beta.readAllTexts());
   }
 
   /** The histogram counts only reachable objects. */
