@@ -94,7 +94,6 @@ Leads, which are not confirmed:
 - A mirror that copies a file within 100 ms of its save [may still pass for a save](bugs/mirror-reverts-newer-version.md).
 - A restart during the merge of a forgotten checkpoint has no test.
 - `ForgottenOperations` drops evidence beyond 200,000 paths.
-- A rename that a full queue postpones at a start may hold the first scan, and so all installs.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
 - `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived. One further run, at a load average of 300, passed. Its queue dropped 2,219 of 7,314 packets, so a TCP backoff beyond the 10 s is the guess.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.WaitCondition;
@@ -25,6 +26,7 @@ public final class DetectionBarrier {
   private final FolderContext context;
   private final PathTable table;
   private final ScanQueue scans;
+  private final BooleanSupplier hasPostponedRename;
   private Supplier<CompletableFuture<Void>> flushEvents = CompletableFuture::new;
 
   /** The changes that wait for the next round, with their tasks. */
@@ -38,7 +40,10 @@ public final class DetectionBarrier {
   private long completedRoundCount;
   private boolean isRunning = true;
 
-  public DetectionBarrier(FolderContext context, PathTable table, ScanQueue scans) {
+  /** {@code hasPostponedRename} tells whether a full queue keeps a renamed directory suspended. */
+  public DetectionBarrier(
+      FolderContext context, PathTable table, ScanQueue scans, BooleanSupplier hasPostponedRename) {
+    this.hasPostponedRename = hasPostponedRename;
     this.context = context;
     this.table = table;
     this.scans = scans;
@@ -71,10 +76,13 @@ public final class DetectionBarrier {
 
   /**
    * Returns whether the changes from before the start are known, and their renames captured. A
-   * rebuild has no row that it has not compared with the disk.
+   * rebuild has no row that it has not compared with the disk. A postponed rename can wait for
+   * days, so once the scans have ended it holds back only the installs of its own nodes.
    */
   public boolean hasListedFolder() {
-    return hasListedFolder || context.index().getMetadata().isRebuilding();
+    return hasListedFolder
+        || context.index().getMetadata().isRebuilding()
+        || (hasPostponedRename.getAsBoolean() && !scans.isSearchingRenames());
   }
 
   /**
