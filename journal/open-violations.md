@@ -34,7 +34,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Harm | Bug | Expected failure |
 |---|---|---|
 | Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py`, in group `race` |
-| Loss | [E5 and E15 with a conflict](bugs/conflict-makes-recreated-directory-a-save.md) | `conflict_makes_recreated_directory_a_save.py` |
 | Loss | [An overwrite in the mount after an append or a rename](bugs/mount-touch-hides-unread-version.md) | `mount_touch_hides_unread_version.py` |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
 | Loss | [A crash during an undo whose temporary copy is ignored](bugs/interrupted-restore-loses-moved-file.md) | `InterruptedRestoreScenarioTest#undoWithIgnoredCopies*` |
@@ -43,7 +42,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Leak | [`--remove-new` lifts local rights](bugs/remove-new-loses-local-access.md) | None; `remove_new_loses_pin_of_renamed_directory.py` has the same cause |
 | Leak | [An evicted file loses its local rights in an overwriting rename](bugs/evicted-file-loses-access-in-overwriting-rename.md) | `evicted_file_loses_access_in_overwriting_rename.py` |
-| Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md) | `bundle_save_undoes_concurrent_changes.py` |
+| Wrong, caused | [A bundle that is rewritten in place undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md) | `BundleSaveScenarioTest#saveInPlace*` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
 | Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
 | Wrong | The plan with users and damage, on 0b4be7ca: a directory was deleted while its rename was still being published, and one of its files returned (P4) | None |

@@ -20,15 +20,12 @@ The user's files arrived at the new names, and the renamed versions left every w
 **Regressions,** found by an independent tester (a model). A re-created directory lost a colleague's concurrent `chmod 700`; it now names the replaced one as a source.
 The delete of a conflict's main file is a choice, so replaced and deleted versions returned (`slow_save_revives_conflict_versions.py`); the first two rules now omit a file in conflict, and a directory with one. The first repair saw only the 32 sampled files.
 
-**Open.** The files that a bundle's save copies unchanged are new nodes too, so a colleague's concurrent delete, rename or other `chmod` of them is undone (`bundle_save_undoes_concurrent_changes.py`).
-Counting equal bytes as a sign of a save would fix that, and restore the loss for every directory that is copied from its template again.
-
-The loss remains for every file of a directory with a conflict (`conflict_makes_recreated_directory_a_save.py`). Keeping only the conflicted files as saves was not tried.
+Later fixes narrowed the second rule to [exclude a saved bundle](bundle-save-undoes-concurrent-changes.md), and to [include a directory with a conflict](conflict-makes-recreated-directory-a-save.md).
 
 **Not changed.** A source that is younger than 1 s, or was never captured, is every atomic save. Keeping both files there would stop all such edits from following a rename.
 A directory without inode numbers that returns empty, or with a former name and its old birth time, equals ordinary deletes and edits.
 
-**Cost.** A saved bundle, and a save whose temporary file rests for over 1 s, stay at the old name in such a race, beside their renamed predecessors. The history lists them as deleted and created.
+**Cost.** A bundle that is rewritten in place, and a save whose temporary file rests for over 1 s, stay at the old name in such a race, beside their renamed predecessors. The history lists them as deleted and created.
 A colleague's edit of a file that the bundle's save rewrote unchanged is a conflict. Such a save is captured 1 s later.
 
 **Tests.** `ReplacedDirectoryScenarioTest#recreatedDirectoryInherits*`, `OverwritingRenameScenarioTest#slowSaveOfAConflict*`, `OverwritingRenameScenarioTest#ownFile*`, `DirectoryReplacementScenarioTest#directoryWithAllFormerNames*`, `UndecidableCaseScenarioTest#recreatedDirectory*`.

@@ -9,8 +9,8 @@ The save of a bundle does the same.
 **Cause.** Such a save is now a replacement, and `RowCapture.saveFile` calls `removeVersions`. That is the delete of a main file, which keeps the other versions.
 With the colleague's delete it makes two opposite choices, and both kept versions survive.
 
-**Fix.** The slow save of a file in conflict, or of a directory with one, stays a save (03a02acd). See [the rule](replacement-removes-renamed-version.md).
+**Fix.** The slow save of a file in conflict stays a save, also in a recreated directory. See [the rule](replacement-removes-renamed-version.md).
 
-**Cost.** Such a save [still replaces a colleague's renamed files](conflict-makes-recreated-directory-a-save.md).
+**Cost.** Such a save [follows a colleague's rename](conflict-makes-recreated-directory-a-save.md), and replaces its predecessor there.
 
 **Test.** `slow_save_revives_conflict_versions.py`.
