@@ -57,7 +57,8 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
     }
     inodes.setOrigins(path, listOrigins(path, stat));
     sampleFiles(path);
-    getFormerFiles().putSuccessor(path, new FormerFiles.Successor(stat, hasRenameTimes(path, stat)));
+    getFormerFiles()
+        .putSuccessor(path, new FormerFiles.Successor(stat, hasRenameTimes(path, stat)));
   }
 
   /** Blocking. A rename sets the change time of a directory, and modifies its parent. */
@@ -238,7 +239,8 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
       return false;
     }
     FileStat stat = successor.stat();
-    long eventNanos = TimeUnit.MILLISECONDS.toNanos(getFormerFiles().getRenameEventMillis(directory));
+    long eventNanos =
+        TimeUnit.MILLISECONDS.toNanos(getFormerFiles().getRenameEventMillis(directory));
     Set<String> paths = getFormerFiles().getSample(directory).keySet();
     return (successor.hasRenameTimes() || isRecentAtChange(eventNanos, stat))
         && (isRecentAtChange(stat.modifiedNanos(), stat)

@@ -76,7 +76,9 @@ final class EngineComponents {
     this.renamePairs = new RenamePairs(table, context.index(), renameCandidates);
     this.suspensions = new Suspensions(scans);
     this.catchUp = new CatchUp(context);
-    this.barrier = new DetectionBarrier(context, table, scans, () -> suspensions.hasDirectories() && queue.isFull());
+    this.barrier =
+        new DetectionBarrier(
+            context, table, scans, () -> suspensions.hasDirectories() && queue.isFull());
     this.contentLinks = new ContentLinks(context, table);
     this.deleteBurst = new DeleteBurst();
     this.restoreDetector = new RestoreDetector(context, rebuild);
