@@ -1,0 +1,14 @@
+# "Undo delete" restored files that its dialog did not list
+
+**Found by** an independent tester (a model): `mass_undo_exceeds_its_preview.py`.
+
+**Symptom.** After a mass delete, its directory is renamed, and a new one with the old name gets some of the same file names. The dialog omits those files,
+so they cannot be unticked. "Restore 130 files" then restores 150. The notice counts them as returned, too.
+
+**Promise.** `docs/daily-use.md`: the user confirms the list. HI19.
+
+**Cause.** `MassDeletes.visitMissingFiles` takes a file for returned if any entry is live at its path of the delete. The restore follows the directory's node.
+
+**In 045537e3.** Not run. Its undo did not follow a renamed directory.
+
+**Fix.** Open.
