@@ -43,6 +43,7 @@ import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What keeps the content of a milestone on the servers, and what ends it. */
@@ -336,6 +337,48 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(new BackupMilestones(loadBackup()).precedesPartialRun(Long.MAX_VALUE)).isTrue();
     assertThat(new BackupMilestones(loadBackup()).lacksChangeOfPartialRun(Long.MAX_VALUE))
         .isEqualTo(isChanged);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', moved/note set/plan set/report", "set, set/plan set/report", "moved, moved/note"})
+  void restoreOfAPartialRunNamesTheArchivedFilesThatItLacks(String path, String expectedPaths)
+      throws IOException {
+    startGrid(1, 20, SimulatedCluster.DEFAULT_RETENTION, ServerConfig.DEFAULT);
+    writeFiles(alpha, Map.of("set/plan", "first", "set/edited", "first", "set/deleted", "first"));
+    runBackup();
+    List<SimulatedServer> lostServers = cluster.getServers().subList(0, 10);
+    List<SimulatedServer> otherServers = cluster.getServers().subList(10, 20);
+    otherServers.forEach(server -> server.getNode().crashNode());
+    for (String savedPath : List.of("set/plan", "set/report", "moved/note")) {
+      alpha.writeText(savedPath, "archived");
+    }
+    alpha.awaitAcknowledged();
+    cluster.startServers();
+    runFor(20);
+    archiveFolder("archive", _ -> true);
+    runBackup();
+    changeMembership(edit -> edit.cancelRetirement(getFolderId()));
+    runFor(10);
+    lostServers.forEach(server -> server.getNode().crashNode());
+    alpha.writeText("set/edited", "second");
+    alpha.getDisk().deleteFile("set/deleted");
+    alpha.awaitAcknowledged();
+    assertThat(runBackup().problems()).isNotEmpty();
+
+    HistoryApi.RestoreStatus status =
+        gamma.awaitResult(() ->
+            BackupRestore.startRestore(
+                    gamma.getEnvironment(),
+                    loadBackup(),
+                    path,
+                    new HistoryApi.Time(Long.MAX_VALUE, false, /* allowsPartialView= */ true),
+                    new HistoryApi.Output(gamma.getNode().getFileSystem(OUTPUT_DISK), "output"))
+                .awaitCompletion());
+
+    assertThat(status.skipped())
+        .extracting(HistoryApi.SkippedPath::path)
+        .containsExactlyInAnyOrder(expectedPaths.split(" "));
+    assertThat(status.skipped()).allMatch(skipped -> skipped.reason().contains("--milestone"));
   }
 
   @Test
