@@ -2,8 +2,12 @@ package no.flette.device.history;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.core.PathKeys;
+import no.flette.core.Version;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupChunks;
 import no.flette.grid.backup.BackupMilestones;
@@ -13,8 +17,10 @@ import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.GridFolderContent;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.PointInTime;
+import no.flette.grid.milestone.Milestone;
 import no.flette.grid.milestone.MilestoneReader;
 import no.flette.platform.Environment;
+import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
 /**
@@ -73,7 +79,15 @@ public final class BackupRestore {
       run.addWarning("the backup ends at " + Instant.ofEpochMilli(search.getEndMillis()));
     }
     BackupRestore restore = new BackupRestore(search, path, time, run, maxPagePathCount);
-    run.finishAfter(destination.requireAbsent().thenCompose(_ -> restore.restoreTree()));
+    BackupMilestones milestones = new BackupMilestones(catalog);
+    Milestone archive = milestones.findFinalArchive(time.timeMillis()).orElse(null);
+    run.finishAfter(
+        destination
+            .requireAbsent()
+            .thenCompose(_ ->
+                archive == null
+                    ? restore.restoreTree(_ -> {})
+                    : restore.restoreTreeAfterArchive(scheduler, milestones, archive.id())));
     return run;
   }
 
@@ -109,8 +123,20 @@ public final class BackupRestore {
     return new OutputDestination(environment, content, path, output);
   }
 
+  /** Also names the archive's missing files if the tree has nothing at {@code path}. */
+  private CompletableFuture<Void> restoreTreeAfterArchive(
+      Scheduler scheduler, BackupMilestones milestones, String archiveId) {
+    ArchiveOmissions omissions = new ArchiveOmissions(path, archiveId);
+    CompletableFuture<Void> restored = restoreTree(omissions::addPage);
+    return Futures.ignoreIoFailure(restored)
+        .thenCompose(
+            _ -> Futures.startOperation(() -> milestones.openReader(scheduler, archiveId, path)))
+        .thenCompose(reader -> omissions.reportFiles(scheduler, reader, search.getReadDots(), run))
+        .thenCompose(_ -> restored);
+  }
+
   /** Reads the whole folder, since only an index knows which files have moved to {@code path}. */
-  private CompletableFuture<Void> restoreTree() {
+  private CompletableFuture<Void> restoreTree(Consumer<Map<String, List<Version>>> onPage) {
     return new PagedRestore(
             run,
             time,
@@ -118,6 +144,7 @@ public final class BackupRestore {
                 PointInTime.readPage(
                     search, scope, time.timeMillis(), null, firstPath, maxPagePathCount),
             versionsByPath -> {
+              onPage.accept(versionsByPath);
               versionsByPath.keySet().removeIf(other -> !PathKeys.isWithin(other, path));
               return versionsByPath;
             })

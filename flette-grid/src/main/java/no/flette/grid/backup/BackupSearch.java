@@ -39,6 +39,7 @@ public final class BackupSearch implements LogSearch {
   private final Set<Base> unreadableBases = new HashSet<>();
   private final Set<Base> checkedBases = new HashSet<>();
   private List<Base> bases;
+  private DotSet unreadDots = DotSet.EMPTY;
 
   private BackupSearch(Scheduler scheduler, BackupCatalog catalog, Run run, long timeMillis) {
     this.scheduler = scheduler;
@@ -81,6 +82,11 @@ public final class BackupSearch implements LogSearch {
   /** Returns the time up to which the selected run has copied the acknowledged changes. */
   public long getEndMillis() {
     return run.timeMillis();
+  }
+
+  /** Returns the changes of the selected run that no search has failed to read. */
+  public DotSet getReadDots() {
+    return run.vector().computeDifference(unreadDots);
   }
 
   @Override
@@ -150,14 +156,23 @@ public final class BackupSearch implements LogSearch {
   @Override
   public CompletableFuture<List<CheckpointEntry>> readEntryPage(
       ParsedCheckpoint base, int pageIndex) {
-    return reader.readPage(base, pageIndex);
+    return reader
+        .readPage(base, pageIndex)
+        .whenComplete((_, error) -> {
+          if (error != null) {
+            unreadDots = unreadDots.computeUnion(base.vector());
+          }
+        });
   }
 
   @Override
   public CompletableFuture<List<String>> searchSegments(String path, Visitor visitor) {
     Scan scan = new Scan(visitor);
     return AsyncLoop.runForEach(scheduler, catalog.blocks, 1, scan::readBlock)
-        .thenApply(_ -> scan.listProblems());
+        .thenApply(_ -> {
+          unreadDots = unreadDots.computeUnion(scan.remainingDots);
+          return scan.listProblems();
+        });
   }
 
   /** Returns the newest bases that {@code run} knew and that were signed by {@code timeMillis}. */
