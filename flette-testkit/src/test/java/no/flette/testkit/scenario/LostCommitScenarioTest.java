@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Signed;
+import no.flette.grid.trust.Commits;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.FileBackup;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code beta} merges a commit that then vanishes from its writer and from every server. */
 class LostCommitScenarioTest extends BaseScenarioTest {
@@ -168,6 +171,42 @@ class LostCommitScenarioTest extends BaseScenarioTest {
     runFor(10);
 
     assertThat(wait).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitNeedsNoHolderThatHasBeenDownSinceTheRebuild(boolean isPaused) throws IOException {
+    writeAndSync(alpha, "new", "new");
+    List<Frame> frames = new ArrayList<>();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((_, _, _, message) -> frames.add((Frame) message));
+    writeAndSync(alpha, "new", "edit");
+    Signed commit =
+        frames.stream()
+            .map(Frame::getRequest)
+            .filter(Request::hasPutCommit)
+            .findFirst()
+            .orElseThrow()
+            .getPutCommit()
+            .getCommit();
+    SimulatedNode holder =
+        cluster.getServer(Commits.parseCommit(commit).holders().numbers().getFirst()).getNode();
+    if (isPaused) {
+      holder.setPaused(true);
+    } else {
+      holder.crashNode();
+    }
+    alpha.wipeIndexAndJournal();
+    alpha.startProcess();
+    runFor(5);
+
+    CompletableFuture<Void> wait = alpha.getProgram().awaitAcknowledged();
+    runFor(30);
+
+    assertThat(wait).isCompleted();
+    assertThat(alpha.getFolderStatus().problems()).isEmpty();
   }
 
   @ParameterizedTest
