@@ -12,9 +12,9 @@ announcement sufficed for that. A restored disk image did the same: it drops the
 10 have each or a checkpoint covers it. `status` says so meanwhile.
 
 **Options.** Putting those commits into the outbox again would substitute for a holder that is down. But it would copy up to a third of a large import from the laptop,
-and write to holders that rebalancing has relieved. The holders have prepared the content and copy the commit by themselves, so asking is enough.
+and write to holders that rebalancing has relieved. The holders have prepared the content and copy the commit by themselves, so asking seemed enough. [It was not](forgotten-commits-block-wait.md), and the servers compute a substitute's share.
 
-**Cost.** After such a loss or restore, a wait lasts while a holder of the device's recent commits is down, up to `repair_after`.
+**Cost.** After such a loss or restore, a wait lasts until 10 servers have confirmed the device's recent commits.
 
 **Regression.** At first only a wait asked. An independent tester (a model) showed that one stopped server then held a wait days after a rebuild that had reached all servers.
 The device now also asks in the background (`#waitLongAfterARebuild*`).

@@ -46,6 +46,7 @@ import no.flette.grid.trust.FolderPermissions;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.writer.AbandonedSegments;
 import no.flette.grid.writer.CommitPublisher;
+import no.flette.grid.writer.CommitResender;
 import no.flette.grid.writer.SegmentWriter;
 import no.flette.platform.Environment;
 import no.flette.platform.Errors;
@@ -90,7 +91,10 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             pool.getEnvironment(), permissions, this::checkReplication, this::reportNewCheckpoint);
     this.baseCheckpoints = new BaseCheckpoints(pool, permissions, catalog);
     this.publisher = new CommitPublisher(pool, transfer, this::saveOwnCommit);
-    this.confirmation = new CommitConfirmation(pool, permissions.getFolderId(), catalog);
+    CommitResender resender =
+        new CommitResender(pool.getEnvironment().scheduler(), permissions, publisher);
+    this.confirmation =
+        new CommitConfirmation(pool, permissions.getFolderId(), catalog, resender::resendCommits);
   }
 
   @Override
