@@ -119,6 +119,26 @@ class SiteScenarioTest extends BaseScenarioTest {
     }
   }
 
+  /** The other sites' idle heartbeats, every 10 s, still arrive. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6, 9})
+  void droppedUploadsToOtherSitesDelayASaveOnlyBriefly(int idleSeconds) throws IOException {
+    startDefaultCluster();
+    saveFile("plan", "first");
+    runFor(20 + idleSeconds);
+    applyToRemoteNodes(
+        remote -> cluster.getWorld().getNetwork().blockLink(alpha.getNode(), remote));
+    long startNanos = cluster.getWorld().getNanos();
+
+    saveFile("plan", "second");
+
+    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(16));
+    runFor(30);
+    wipeSite(0);
+    assertNewDeviceReadsAllFiles();
+  }
+
   @Test
   void disksOfOtherSitesThatNeverAnswerBlockNoSave() throws IOException {
     startDefaultCluster();
