@@ -119,6 +119,13 @@ public final class GridServer implements TransferScheduler.Destination {
         findChannel(Lane.BULK).map(RpcChannel::getPendingNanos).orElse(0L));
   }
 
+  /** Returns false if the connections are open, but work only from the server to this device. */
+  boolean receivesRequests() {
+    return Stream.of(Lane.values())
+        .flatMap(lane -> findChannel(lane).stream())
+        .noneMatch(RpcChannel::isRequestUndelivered);
+  }
+
   /** Returns the lane on which a small request is least likely to queue behind a large one. */
   Lane chooseProbeLane() {
     return countPendingRequests(Lane.BULK) == 0 ? Lane.BULK : Lane.INTERACTIVE;

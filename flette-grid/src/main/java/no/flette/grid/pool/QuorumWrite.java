@@ -141,6 +141,7 @@ public final class QuorumWrite {
     List<Integer> workingNumbers =
         listNumbers(
             pool.listReachableServers().stream()
+                .filter(GridServer::receivesRequests)
                 .filter(server -> server.getHealth().hasWorkingDisk(nowNanos))
                 .toList());
     return pool.getSites().selectHolders(order, workingNumbers::contains);

@@ -192,6 +192,7 @@ public final class ServerPool {
             order,
             number ->
                 servers.containsKey(number)
+                    && getServer(number).receivesRequests()
                     && getServer(number).getHealth().isUsableAcrossSites(nowNanos));
   }
 

@@ -178,6 +178,12 @@ public final class RpcChannel {
         : clock.getMonotonicNanos() - pendingRequests.firstEntry().getValue().startNanos();
   }
 
+  /** Returns whether the peer shows no sign of having received the oldest pending request. */
+  public boolean isRequestUndelivered() {
+    return getPendingNanos() >= StallDetector.RESPONSE_TIMEOUT.toNanos()
+        && stallDetector.hasOnlyIdleHeartbeats();
+  }
+
   public int getPendingRequestCount() {
     return pendingRequests.size();
   }

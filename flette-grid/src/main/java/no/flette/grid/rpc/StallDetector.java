@@ -19,6 +19,9 @@ final class StallDetector {
   /** Applies while reading is suspended, when the peer's heartbeats cannot arrive. */
   static final Duration SUSPENDED_TIMEOUT = Duration.ofMinutes(10);
 
+  /** One bit for each busy tick of a response timeout. */
+  private static final int TICK_MASK = (1 << RESPONSE_TIMEOUT.dividedBy(BUSY_INTERVAL)) - 1;
+
   /** Keeps a timer that fires just before its wall-clock time from firing twice. */
   private static final Duration MIN_IDLE_DELAY = Duration.ofMillis(100);
 
@@ -44,6 +47,9 @@ final class StallDetector {
   private Duration silence = Duration.ZERO;
   private long progress;
 
+  /** Has a set bit for each recent tick without progress; the latest is bit 0. */
+  private int silentTickBits;
+
   StallDetector(Environment environment, Target target) {
     this.environment = environment;
     this.target = target;
@@ -58,8 +64,17 @@ final class StallDetector {
     if (timer != null && interval.equals(IDLE_INTERVAL)) {
       timer.cancel();
       silence = Duration.ZERO;
+      silentTickBits = 0;
       scheduleTick(BUSY_INTERVAL);
     }
+  }
+
+  /**
+   * Returns whether at most one tick of the last response timeout had progress. A peer that has
+   * received a request sends a heartbeat per tick, and an idle one per timeout.
+   */
+  boolean hasOnlyIdleHeartbeats() {
+    return Integer.bitCount(~silentTickBits & TICK_MASK) <= 1;
   }
 
   void stopTimer() {
@@ -87,6 +102,7 @@ final class StallDetector {
   private void checkProgress() {
     long previous = progress;
     progress = target.getProgress();
+    silentTickBits = (silentTickBits << 1) | (progress == previous ? 1 : 0);
     silence = progress == previous ? silence.plus(interval) : Duration.ZERO;
     if (silence.compareTo(target.getTimeout()) >= 0) {
       target.reportStall(silence);
