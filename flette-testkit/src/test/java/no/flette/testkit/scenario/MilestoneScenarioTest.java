@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,6 @@ import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
@@ -340,7 +340,11 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', moved/note set/plan set/report", "set, set/plan set/report", "moved, moved/note"})
+  @CsvSource({
+    "'', moved/note set/plan set/report",
+    "set, set/plan set/report",
+    "moved, moved/note"
+  })
   void restoreOfAPartialRunNamesTheArchivedFilesThatItLacks(String path, String expectedPaths)
       throws IOException {
     startGrid(1, 20, SimulatedCluster.DEFAULT_RETENTION, ServerConfig.DEFAULT);
@@ -394,11 +398,37 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "share bytes after the retention")
   void lostPagesStopNoCollection() throws IOException {
     loseMilestonePages();
 
     assertThat(sumShareBytes()).as("share bytes after the retention").isLessThan(FILE_BYTES / 100);
+  }
+
+  @Test
+  void contentOfLostPagesSurvivesUntilThreeServersReturnWithThem() throws IOException {
+    saveFile();
+    runFor(COLLECTION_SECONDS);
+    List<ByteString> pageShares = createMilestoneWithKnownShares("set");
+    List<SimulatedServer> returning = cluster.getServers().subList(0, 3);
+    List<SimulatedNode.Snapshot> images =
+        returning.stream().map(server -> server.getNode().takeSnapshot()).toList();
+    rebuildServersWithout(pageShares);
+    alpha.getDisk().writeFile("set/plan", Arrays.copyOf(CONTENT, 2 * FILE_BYTES));
+    alpha.getDisk().writeFile("set/later", createRandomBytes(4 * FILE_BYTES, 2));
+    cluster.awaitSynced();
+    for (SimulatedServer server : cluster.getServers()) {
+      server.restartProcess();
+    }
+    deleteAndCollect();
+    assertThat(sumShareBytes()).isBetween(FILE_BYTES * 10L / 3, FILE_BYTES * 13L / 3);
+
+    for (int index = 0; index < returning.size(); index++) {
+      returning.get(index).getNode().restoreSnapshot(images.get(index));
+    }
+    cluster.startServers();
+    runFor(3 * COLLECTION_SECONDS);
+
+    assertReadableFromThreeHolders();
   }
 
   @Test
@@ -418,6 +448,16 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
   private Hash loseMilestonePages() throws IOException {
     writeAndSync(alpha, "note", "note");
     runFor(COLLECTION_SECONDS);
+    List<ByteString> pageShares = createMilestoneWithKnownShares("");
+    Hash id = findMilestoneId();
+    rebuildServersWithout(pageShares);
+    saveFile();
+    deleteAndCollect();
+    return id;
+  }
+
+  /** Returns the shares of its pages. */
+  private List<ByteString> createMilestoneWithKnownShares(String path) throws IOException {
     List<ByteString> shares = new ArrayList<>();
     cluster
         .getWorld()
@@ -428,9 +468,12 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
                 .getPutShares()
                 .getSharesList()
                 .forEach(share -> shares.add(share.getData())));
-    createMilestone(beta, "", "permit", YEAR);
+    createMilestone(beta, path, "permit", YEAR);
     runFor(10);
-    Hash id = findMilestoneId();
+    return List.copyOf(shares);
+  }
+
+  private void rebuildServersWithout(List<ByteString> shares) throws IOException {
     for (SimulatedServer server : cluster.getServers()) {
       server.getNode().wipeStores();
       for (String path : server.getDisk().listRecursively().keySet()) {
@@ -444,9 +487,6 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
       }
     }
     cluster.startServers();
-    saveFile();
-    deleteAndCollect();
-    return id;
   }
 
   private Hash findMilestoneId() throws IOException {
