@@ -75,7 +75,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Hang | U31: a busy device is minutes behind | None |
 | Hang | [Deletes wait for the hashing after a join, and changes for a saturated disk](bugs/backlog-misses-deadline.md) | None |
 | Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | None |
-| Hang | [A milestone with lost pages stops the collection](bugs/lost-milestone-pages-stop-collection.md) | `MilestoneScenarioTest#lostPagesStop*` |
 | Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
 
 Leads, which are not confirmed:

@@ -2,18 +2,22 @@ package no.flette.server.retention;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import no.flette.grid.FolderId;
 import no.flette.platform.Clock;
 import no.flette.server.repair.Recovery;
 import no.flette.server.repair.RetentionPolicy;
-import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.Receipts;
 import no.flette.server.store.ReferenceIndex;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCheckpoint;
+import org.jspecify.annotations.Nullable;
 
-/** Frees the ranges of one folder that nothing on this server references. */
+/**
+ * Frees the ranges of one folder that nothing on this server references. Beside a milestone whose
+ * pages it has not read, it frees only what was uploaded later.
+ */
 final class RangeCollector implements BackgroundJob.Step {
   private static final int BATCH_PACK_COUNT = 64;
 
@@ -23,6 +27,8 @@ final class RangeCollector implements BackgroundJob.Step {
   private final ShareStore store;
   private final Recovery recovery;
   private long lastUploadMillis;
+  private long nextPassMillis = Long.MIN_VALUE;
+  private byte @Nullable [] passKey;
 
   RangeCollector(
       Clock clock, FolderId folderId, Receipts receipts, ShareStore store, Recovery recovery) {
@@ -43,31 +49,65 @@ final class RangeCollector implements BackgroundJob.Step {
    * range.
    */
   void requirePins() throws IOException {
-    CheckpointIndex checkpoints = store.getCheckpoints();
-    if (!recovery.knowsBases()
-        || Stream.concat(
-                checkpoints.listCurrentBases(folderId).stream(),
-                checkpoints.getMilestones().listMilestones(folderId).stream()
-                    .filter(StoredCheckpoint::isSavedMilestone))
-            .anyMatch(stored -> store.getGroups().findProgress(stored) == null)) {
-      throw new IOException(
-          "the base checkpoint or a milestone of folder " + folderId + " is not pinned yet");
+    requireBasePins();
+    if (store.refreshUnpinnedDigest(folderId) != 0) {
+      throw new IOException("a milestone of folder " + folderId + " is not pinned yet");
     }
   }
 
   @Override
   public CompletableFuture<Long> runStep() throws IOException {
-    requirePins();
+    long digest = store.refreshUnpinnedDigest(folderId);
+    requireBasePins();
+    ReferenceIndex references = store.getReferences();
     long delayMillis = 0;
     for (int count = 0; count < BATCH_PACK_COUNT && delayMillis <= 0; count++) {
-      delayMillis = store.getReferences().collectReleasedPack(folderId) ? 0 : collectOrphan();
+      delayMillis =
+          digest != 0
+              ? takeOrphan(references::releaseOrphan)
+              : references.collectReleasedPack(folderId)
+                  ? 0
+                  : takeOrphan(references::collectOrphan);
+    }
+    if (digest != 0) {
+      delayMillis = Math.min(delayMillis, collectLaterUploads(digest));
     }
     store.getIndex().commitWrites();
     return BackgroundJob.continueAfter(Math.max(delayMillis, BackgroundJob.BATCH_PAUSE_MILLIS));
   }
 
-  /** Collects the oldest orphan if it is due or wholly referenced; otherwise returns the delay. */
-  private long collectOrphan() {
+  private void requireBasePins() throws IOException {
+    if (!recovery.knowsBases()
+        || store.getCheckpoints().listCurrentBases(folderId).stream().anyMatch(this::isUnpinned)) {
+      throw new IOException("the base checkpoint of folder " + folderId + " is not pinned yet");
+    }
+  }
+
+  private boolean isUnpinned(StoredCheckpoint stored) {
+    return store.getGroups().findProgress(stored) == null;
+  }
+
+  /**
+   * Continues a pass over the released packs, and returns the delay before the next step. The packs
+   * that it keeps stay queued, so passes have an interval.
+   */
+  private long collectLaterUploads(long digest) {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    if (nowMillis >= nextPassMillis) {
+      passKey = store.getReferences().collectLaterUploads(folderId, digest, passKey);
+      if (passKey == null) {
+        nextPassMillis =
+            nowMillis + RetentionPolicy.of(receipts, folderId).getThinningDelayMillis();
+      }
+    }
+    return passKey == null ? nextPassMillis - nowMillis : 0;
+  }
+
+  /**
+   * Passes the oldest orphan to {@code action} if it is due or wholly referenced; otherwise returns
+   * the delay.
+   */
+  private long takeOrphan(BiConsumer<FolderId, ReferenceIndex.Orphan> action) {
     ReferenceIndex.Orphan orphan = store.getReferences().findFirstOrphan(folderId);
     if (orphan == null) {
       return BackgroundJob.IDLE;
@@ -82,7 +122,7 @@ final class RangeCollector implements BackgroundJob.Step {
         && !store.getReferences().findUnreferencedRanges(folderId, orphan.packId()).isEmpty()) {
       return delayMillis;
     }
-    store.getReferences().collectOrphan(folderId, orphan);
+    action.accept(folderId, orphan);
     return 0;
   }
 }

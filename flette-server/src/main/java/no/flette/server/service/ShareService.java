@@ -82,7 +82,7 @@ final class ShareService {
         .getRebuilder()
         .rebuildRanges(
             lane,
-            WriteOrigin.ofRequest(peer, ranges),
+            WriteOrigin.ofRequest(peer, ranges).asCopy(),
             folderId,
             ranges,
             WireTypes.toServerSet(request.getSourceServers()))

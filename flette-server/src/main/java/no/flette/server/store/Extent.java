@@ -43,6 +43,10 @@ public record Extent(FolderId folderId, ExtentRow row) {
         folderId, row.toBuilder().setOffset(range.offset()).setLength(range.length()).build());
   }
 
+  Extent withEarlierMilestones(long digest) {
+    return new Extent(folderId, row.toBuilder().setEarlierMilestonesDigest(digest).build());
+  }
+
   Extent withDamage(boolean isDamaged) {
     return new Extent(folderId, row.toBuilder().setIsDamaged(isDamaged).build());
   }

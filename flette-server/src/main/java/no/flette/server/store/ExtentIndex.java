@@ -142,11 +142,30 @@ public final class ExtentIndex {
   /** Points the parts of {@code copy} that are still indexed to it. */
   void moveExtent(Extent copy) {
     List<PackRange> whole = List.of(copy.getRange());
-    List<PackRange> present =
-        findExtents(copy.folderId(), copy.getRange()).stream().map(Extent::getRange).toList();
+    List<Extent> originals = findExtents(copy.folderId(), copy.getRange());
+    List<PackRange> present = originals.stream().map(Extent::getRange).toList();
     for (PackRange range :
         PackRanges.subtractRanges(whole, PackRanges.subtractRanges(whole, present))) {
       insertExtent(copy.withRange(range), true);
+    }
+    for (Extent original : originals) {
+      long digest = original.row().getEarlierMilestonesDigest();
+      if (digest != 0) {
+        setEarlierMilestones(copy.folderId(), original.getRange(), digest);
+      }
+    }
+  }
+
+  /**
+   * Records that the milestones with {@code digest} cannot depend on this copy of {@code range}.
+   */
+  void setEarlierMilestones(FolderId folderId, PackRange range, long digest) {
+    for (Extent extent : findExtents(folderId, range)) {
+      List<PackRange> whole = List.of(extent.getRange());
+      removePart(extent, range);
+      putParts(
+          extent.withEarlierMilestones(digest),
+          PackRanges.subtractRanges(whole, PackRanges.subtractRanges(whole, List.of(range))));
     }
   }
 

@@ -82,6 +82,41 @@ public final class ReferenceIndex {
     return key != null;
   }
 
+  /** Dequeues {@code orphan}, and leaves its unreferenced bytes to {@link #collectLaterUploads}. */
+  public void releaseOrphan(FolderId folderId, Orphan orphan) {
+    index.deleteKey(encodeOrphanKey(folderId, orphan));
+    if (!findUnreferencedRanges(folderId, orphan.packId()).isEmpty()) {
+      releasedPacks.addKey(folderId, encodeReleasedKey(folderId, orphan.packId()));
+    }
+  }
+
+  /**
+   * Frees the unreferenced bytes that were uploaded after the milestones with {@code digest}, in
+   * some released packs from {@code fromKey}. A pack with other unreferenced bytes stays queued.
+   *
+   * @return the key at which to continue, or null at the end
+   */
+  public byte @Nullable [] collectLaterUploads(
+      FolderId folderId, long digest, byte @Nullable [] fromKey) {
+    byte[] prefix = Table.RELEASED.encodeKey(folderId.value());
+    List<Row> rows = index.scanPrefix(prefix, fromKey == null ? prefix : fromKey, SCAN_ROW_COUNT);
+    for (Row row : rows) {
+      List<PackRange> unreferenced = findUnreferencedRanges(folderId, decodePackId(row.key(), 1));
+      List<PackRange> kept =
+          unreferenced.stream()
+              .flatMap(range -> extents.findExtents(folderId, range).stream())
+              .filter(extent -> extent.row().getEarlierMilestonesDigest() != digest)
+              .map(Extent::getRange)
+              .toList();
+      PackRanges.subtractRanges(unreferenced, kept)
+          .forEach(range -> extents.freeRange(folderId, range));
+      if (kept.isEmpty()) {
+        index.deleteKey(row.key());
+      }
+    }
+    return rows.size() < SCAN_ROW_COUNT ? null : Index.getSuccessor(rows.getLast().key());
+  }
+
   /** Returns whether some released bytes may not be freed yet. */
   public boolean hasReleasedPacks(FolderId folderId) {
     return releasedPacks.findFirstKey(folderId) != null;
@@ -108,9 +143,7 @@ public final class ReferenceIndex {
   void releaseRanges(Owner owner, List<PackRange> ranges) {
     for (PackId packId : listPacks(ranges)) {
       index.deleteKey(owner.encodeKey(packId));
-      releasedPacks.addKey(
-          owner.folderId(),
-          Table.RELEASED.encodeKey(owner.folderId().value(), packId.high(), packId.low()));
+      releasedPacks.addKey(owner.folderId(), encodeReleasedKey(owner.folderId(), packId));
     }
     listener.accept(owner.folderId());
   }
@@ -163,6 +196,10 @@ public final class ReferenceIndex {
   private static byte[] encodeOrphanKey(FolderId folderId, Orphan orphan) {
     return Table.ORPHAN.encodeKey(
         folderId.value(), orphan.timeMillis(), orphan.packId().high(), orphan.packId().low());
+  }
+
+  private static byte[] encodeReleasedKey(FolderId folderId, PackId packId) {
+    return Table.RELEASED.encodeKey(folderId.value(), packId.high(), packId.low());
   }
 
   private static PackId decodePackId(byte[] key, int firstWord) {

@@ -7,7 +7,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -58,6 +60,7 @@ public final class ShareStore implements Closeable {
   private final VolumeVerifier verifier;
   private final GroupCommit bulkQueue;
   private final GroupCommit interactiveQueue;
+  private final Map<FolderId, Long> unpinnedDigestsByFolder = new HashMap<>();
   private Runnable damageListener = () -> {};
   private Runnable diskProblemListener = () -> {};
   private long unsyncedBytes;
@@ -248,6 +251,16 @@ public final class ShareStore implements Closeable {
     damageListener = listener;
   }
 
+  /**
+   * Returns a digest of the saved milestones whose ranges are unknown here, or 0 without any. Later
+   * uploads record it.
+   */
+  public long refreshUnpinnedDigest(FolderId folderId) {
+    long digest = computeUnpinnedDigest(folderId);
+    unpinnedDigestsByFolder.put(folderId, digest);
+    return digest;
+  }
+
   /** Stores the parts of {@code shares} that are missing or damaged. */
   public CompletableFuture<Void> putShares(
       Lane lane, WriteOrigin origin, FolderId folderId, List<ShareData> shares) {
@@ -373,8 +386,32 @@ public final class ShareStore implements Closeable {
 
   private CompletableFuture<Void> appendWithinQuota(
       Lane lane, WriteOrigin origin, FolderId folderId, List<Entry> entries) {
+    long digest = unpinnedDigestsByFolder.computeIfAbsent(folderId, this::computeUnpinnedDigest);
     return appendEntries(lane, quota.getMinFreeBytes(folderId, origin), entries)
-        .thenRun(() -> quota.recordWrite(folderId, origin, Entry.sumSizes(entries)));
+        .thenRun(() -> {
+          quota.recordWrite(folderId, origin, Entry.sumSizes(entries));
+          if (digest != 0) {
+            markLaterShares(origin, folderId, entries, digest);
+          }
+        });
+  }
+
+  private long computeUnpinnedDigest(FolderId folderId) {
+    return getCheckpoints().getMilestones().listMilestones(folderId).stream()
+        .filter(stored -> stored.isSavedMilestone() && getGroups().findProgress(stored) == null)
+        .mapToLong(stored -> stored.getId().word0())
+        .reduce(0, (first, second) -> first ^ second);
+  }
+
+  /** A milestone lists only earlier uploads, and no deletes or checkpoint pages. */
+  private void markLaterShares(
+      WriteOrigin origin, FolderId folderId, List<Entry> entries, long digest) {
+    entries.stream()
+        .filter(entry -> entry.metadata().hasShare())
+        .map(entry -> Extent.getRecordRange(entry.metadata().getShare()))
+        .filter(range -> !origin.isCopy() || range.packId().isForReclamation())
+        .forEach(range -> getExtents().setEarlierMilestones(folderId, range, digest));
+    index.commitWrites();
   }
 
   CompletableFuture<Void> appendEntries(Lane lane, WritePurpose purpose, List<Entry> entries) {
