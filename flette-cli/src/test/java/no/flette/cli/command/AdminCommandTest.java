@@ -244,6 +244,20 @@ class AdminCommandTest {
   }
 
   @Test
+  void mergeAdoptsNoOfflineChangeOfAnotherHome() throws IOException {
+    Path second = Files.createDirectory(directory.resolve("second"));
+    for (String file : KEY_HOME_FILES) {
+      Files.copy(directory.resolve("admin").resolve(file), second.resolve(file));
+    }
+    assertThat(runCommand("admin create-folder b --offline --home @second")).isZero();
+    Hash digest = loadMembership("admin").getDigest();
+
+    assertThat(runAdmin("publish --merge @second/membership")).isEqualTo(1);
+
+    assertThat(loadMembership("admin").getDigest()).isEqualTo(digest);
+  }
+
+  @Test
   void listsTheMembershipAsJson() throws IOException {
     assertThat(runAdmin("share a d001 --read-only --offline")).isZero();
     assertThat(runAdmin("list --json")).isZero();
