@@ -115,14 +115,14 @@ final class AdminCommand {
         names = "--merge",
         paramLabel = "FILE",
         description =
-            "First add the statements in an invitation or any node's membership file, if none of"
+            "First ask the servers in an invitation or any node's membership file, if none of"
                 + " the servers known here exists any more.")
     @Nullable Path membershipFile;
 
     @Override
     void runInSession(AdminSession session) throws IOException {
       if (membershipFile != null) {
-        session.mergeMembership(SetupFiles.readInvitation(membershipFile));
+        session.fetchFromServersOf(SetupFiles.readInvitation(membershipFile));
       }
       session.publishMembership(session.getPublishedMembership());
       if (session.isDisconnected() || session.hasOfflineChanges()) {

@@ -178,9 +178,16 @@ public final class AdminSession implements Closeable {
     publishOfflineChanges();
   }
 
-  /** Adds the statements of another node, and tries the servers that they name. */
-  public void mergeMembership(Membership other) throws IOException {
-    connection.mergeMembership(other);
+  /**
+   * Fetches the statements of the servers that {@code other} names. Its own statements are not
+   * added, because they may be another home's offline changes.
+   */
+  public void fetchFromServersOf(Membership other) throws IOException {
+    Membership merged = getPublishedMembership().mergeStatements(other.listStatements());
+    MembershipExchange.Result result = connection.exchangeWithServers(merged.listServers());
+    if (result.reachedServers().isEmpty()) {
+      throw new IOException(GridConnection.describeFailure(result));
+    }
     lastExchange = connection.exchangeStatements(lastExchange.failures());
     publishOfflineChanges();
   }
