@@ -7,6 +7,7 @@ import java.time.Duration;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.SimulatedWorld;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,9 +36,23 @@ class DiscardedFilesTest {
     assertThat(disk.statPath("site/plan")).isNotNull();
   }
 
-  private String createBackup() throws IOException {
+  @Test
+  void automaticBackupNeverExpires() throws IOException {
     String directory =
-        DiscardedFiles.formatDirectory(node.getEnvironment().clock().getWallMillis());
+        createBackup(
+            DiscardedFiles.formatAutomaticDirectory(node.getEnvironment().clock().getWallMillis()));
+
+    runDaemon(DiscardedFiles.RETENTION.multipliedBy(2));
+
+    assertThat(disk.statPath(directory + "/site/edit")).isNotNull();
+  }
+
+  private String createBackup() throws IOException {
+    return createBackup(
+        DiscardedFiles.formatDirectory(node.getEnvironment().clock().getWallMillis()));
+  }
+
+  private String createBackup(String directory) throws IOException {
     disk.createDirectories(directory + "/site");
     disk.writeFile(directory + "/site/edit", new byte[1]);
     return directory;
