@@ -26,8 +26,7 @@ public final class DiscardedFiles {
   public static final String ROOT = PathKeys.METADATA_DIRECTORY + "/discarded";
 
   private static final String AUTOMATIC_SUFFIX = "-automatic";
-  private static final Pattern DIRECTORY_NAME =
-      Pattern.compile("[0-9]{13}(" + AUTOMATIC_SUFFIX + ")?");
+  private static final Pattern EXPIRING_NAME = Pattern.compile("[0-9]{13}");
   private static final String AGES_PATH = ROOT + "-ages-v1";
   private static final Pattern AGE_LINE = Pattern.compile("(?m)^(\\S+) ([0-9]{1,9})$");
   private static final Duration AGE_INTERVAL = Duration.ofHours(1);
@@ -98,8 +97,8 @@ public final class DiscardedFiles {
   }
 
   /**
-   * Deletes each backup once the daemon has run for {@link #RETENTION} since, because a wrong wall
-   * clock must not destroy it. Call on the event loop.
+   * Deletes what a user has discarded once the daemon has run for {@link #RETENTION} since, because
+   * a wrong wall clock must not destroy it. Automatic backups stay (I8). Call on the event loop.
    */
   public static void startExpiry(Environment environment, FileSystem fileSystem) {
     Scheduler scheduler = environment.scheduler();
@@ -123,7 +122,7 @@ public final class DiscardedFiles {
     StringBuilder lines = new StringBuilder();
     for (String name :
         fileSystem.statPath(ROOT) == null ? List.<String>of() : fileSystem.listNames(ROOT)) {
-      if (DIRECTORY_NAME.matcher(name).matches()) {
+      if (EXPIRING_NAME.matcher(name).matches()) {
         int hourCount = storedAges.getOrDefault(name, -1) + 1;
         if (hourCount >= RETENTION.dividedBy(AGE_INTERVAL)) {
           deleteTree(fileSystem, PathKeys.joinPath(ROOT, name));

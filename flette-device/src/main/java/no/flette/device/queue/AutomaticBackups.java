@@ -49,13 +49,12 @@ public final class AutomaticBackups {
             new PathWarning(
                 DiscardedFiles.ROOT,
                 ("has files that this device removed or replaced, and that the history may lack, in"
-                        + " %s%s; they are deleted after %d days")
+                        + " %s%s; delete them if you need none")
                     .formatted(
                         directories.getLast(),
                         directories.size() > 1
                             ? " and %d more".formatted(directories.size() - 1)
-                            : "",
-                        DiscardedFiles.RETENTION.toDays())));
+                            : "")));
   }
 
   private CompletableFuture<Void> readDirectories() {
