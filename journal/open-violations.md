@@ -84,7 +84,6 @@ Leads, which are not confirmed:
 - `RetainedHistory` stops silently after 12 passes.
 - The page's "Publish withheld files" also publishes paths that it does not list.
 - `flette changes` shows the saves of bundles as a mass delete.
-- `bin/package` has a timeout of 30 s, which failed under load.
 - A mirror that copies a file within 100 ms of its save [may still pass for a save](bugs/mirror-reverts-newer-version.md).
 - A restart during the merge of a forgotten checkpoint has no test.
 - `ForgottenOperations` drops evidence beyond 200,000 paths.

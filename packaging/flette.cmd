@@ -22,7 +22,7 @@ if "%~1 %~2"=="server run" set JAVA=%JAVA% "@%ROOT%\bin\lib\server.options"
 
 rem The log marks a training that was tried, so that a failed one is not repeated.
 set "CACHE=%ROOT%\windows-@BUILD@.aot"
-if not exist "%CACHE%.log" %JAVA% "-XX:AOTCacheOutput=%CACHE%" no.flette.cli.AotTraining >"%CACHE%.log" 2>&1
+if not exist "%CACHE%.log" %JAVA% "-XX:AOTCacheOutput=%CACHE%" no.flette.cli.AotTraining 30 >"%CACHE%.log" 2>&1
 if exist "%CACHE%" set JAVA=%JAVA% "-XX:AOTCache=%CACHE%"
 
 %JAVA% %FLETTE_JAVA_OPTS% no.flette.cli.Main %*

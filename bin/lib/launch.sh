@@ -70,12 +70,12 @@ reset_jar_times() {
 }
 
 # Writes the JVM's ahead-of-time cache to $1. After a failure the file is empty, so that the
-# training runs again only after a day.
+# training runs again only after a day. The default timeout is short, because a command waits for it.
 train_aot_cache() {
   local output=$1.$$
   echo "flette: training the start-up cache" >&2
   if ! (FLETTE_JAVA_OPTS=-XX:+UseSerialGC exec_java "-XX:AOTCacheOutput=$output" \
-    no.flette.cli.AotTraining) </dev/null >"$1.log" 2>&1; then
+    no.flette.cli.AotTraining "${FLETTE_TRAINING_TIMEOUT_SECONDS:-30}") </dev/null >"$1.log" 2>&1; then
     echo "flette: the training failed, so commands start more slowly; see $1.log" >&2
     : >"$output"
   fi

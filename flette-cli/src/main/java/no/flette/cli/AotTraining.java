@@ -35,6 +35,7 @@ public final class AotTraining {
 
   private AotTraining() {}
 
+  /** {@code arguments[0]} is the timeout of each wait, in seconds. */
   public static void main(String[] arguments) throws IOException {
     Path directory = Files.createTempDirectory("flette-training-");
     List<Daemon> daemons = new ArrayList<>();
@@ -50,7 +51,8 @@ public final class AotTraining {
                     ? ServerNode.loadNode(home)
                     : DeviceNode.loadNode(home)));
       }
-      syncFiles(layout.getDevice(0).home(), layout.getDevice(1).home());
+      syncFiles(
+          layout.getDevice(0).home(), layout.getDevice(1).home(), "--timeout=" + arguments[0]);
     } finally {
       for (Daemon daemon : daemons.reversed()) {
         daemon.close();
@@ -59,7 +61,7 @@ public final class AotTraining {
     }
   }
 
-  private static void syncFiles(Home writer, Home reader) throws IOException {
+  private static void syncFiles(Home writer, Home reader, String timeoutOption) throws IOException {
     SplittableRandom random = new SplittableRandom(0);
     Path directory = Files.createDirectory(writer.getDefaultFolderRoot("a").resolve("files"));
     for (int index = 0; index < FILE_COUNT; index++) {
@@ -70,7 +72,7 @@ public final class AotTraining {
               .resolve(index + ".bin"),
           content);
     }
-    waitForSync(writer, reader);
+    waitForSync(writer, reader, timeoutOption);
     for (int index = 0; index < SAVE_COUNT; index++) {
       Files.writeString(
           directory.resolve("d" + index + "/" + index * FILES_PER_DIRECTORY + ".bin"),
@@ -78,16 +80,17 @@ public final class AotTraining {
       LockSupport.parkNanos(SAVE_INTERVAL.toNanos());
     }
     Files.delete(directory.resolve("d0/2.bin"));
-    waitForSync(writer, reader);
+    waitForSync(writer, reader, timeoutOption);
     for (String command : List.of("status", "conflicts")) {
       runCommand(command, "--home=" + reader);
       runCommand(command, "--home=" + reader, "--json");
     }
   }
 
-  private static void waitForSync(Home writer, Home reader) throws IOException {
-    runCommand("wait", "--home=" + writer, "--until=acknowledged", "--timeout=30");
-    runCommand("wait", "--home=" + reader, "--until=synced", "--timeout=30");
+  private static void waitForSync(Home writer, Home reader, String timeoutOption)
+      throws IOException {
+    runCommand("wait", "--home=" + writer, "--until=acknowledged", timeoutOption);
+    runCommand("wait", "--home=" + reader, "--until=synced", timeoutOption);
   }
 
   private static void runCommand(String... arguments) throws IOException {

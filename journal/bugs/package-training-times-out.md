@@ -1,0 +1,13 @@
+# `bin/package` failed on a loaded machine
+
+**Found by.** A run of the installation test under load.
+
+**Symptom.** "The runtime failed the training", although the runtime was complete.
+
+**Cause.** The training of the start-up cache waits at most 30 s for 6,000 files to sync. A user's first command then only starts without the cache, but `bin/package` takes the failure for a broken runtime.
+
+**Fix.** `bin/package` passes a timeout of 15 minutes.
+
+**Cost.** From the code: a training that really hangs delays the build by that long.
+
+**Test.** None in CI, since it needs a stall of over 30 s.
