@@ -1,6 +1,6 @@
 # `publish --merge` sent another home's offline changes unchecked
 
-**Found by.** An independent tester (a model), as a lead from the code.
+**Found by.** An independent tester (a model), as a lead from the code, and later [with a purge](unsent-purge-deletes-reopened-folder.md).
 
 **Symptom.** The file was the `membership` of another administrator home. Its offline changes took effect without the check against the newest membership, so an outdated one could displace a folder, a grant or a server.
 

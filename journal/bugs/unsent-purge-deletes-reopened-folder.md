@@ -1,4 +1,4 @@
-# A purge that no server had received deletes the reopened folder
+# A purge that no server had received deleted the reopened folder
 
 **Found by:** an independent tester (a model).
 
@@ -13,6 +13,9 @@ sends it in its first exchange, without `StatementRebase`, and a purge is perman
 two exchanges leaves the same state, as do an unsent `milestone release` and `set-retention --force`. Only `offline-changes-v1.json` marks an offline statement,
 so `--merge` takes it for a published one. 045537e3 has the same code.
 
-**Fix.** Open.
+**Fix.** Every new statement is first stored as an offline change, and is settled only by an exchange that has reached a server. A rebased statement is not stored before that at all, since its original still is.
+`--merge` [takes no statement from its file](merge-sends-unchecked-change.md).
+
+**Cost.** From the code: two more small writes per change. An interrupted `drain` or `set-address` waits for a majority, unless it is repeated. A statement that one server has received takes effect when that server returns, as before.
 
 **Tests.** `regressions/load/unsent_purge_deletes_reopened_folder.py`, also with `merge`.

@@ -28,6 +28,10 @@ public final class AdminSession implements Closeable {
   private final Administrator administrator;
   private final FileChannel lockChannel;
   private final GridConnection connection;
+
+  /** The statements that the connection has, but that no server has confirmed. */
+  private final List<Long> unsentIds = new ArrayList<>();
+
   private OfflineChanges offlineChanges;
   private Membership membership;
   private MembershipExchange.Result lastExchange;
@@ -157,24 +161,23 @@ public final class AdminSession implements Closeable {
     return connection.runInspection(GridInspector::readStatus);
   }
 
-  /** Saves {@code edited}, and sends it to each server that has not failed in this session. */
+  /**
+   * Sends {@code edited} to each server that has not failed in this session. Until one has it, it
+   * is an offline change, so that a later command checks it again.
+   */
   public void publishMembership(Membership edited) throws IOException {
-    connection.mergeMembership(edited);
+    if (offlineChanges.isGridNew()) {
+      connection.mergeMembership(edited);
+    } else {
+      addOfflineStatements(edited, getPublishedMembership());
+    }
     saveMembership();
-    lastExchange = connection.exchangeStatements(lastExchange.failures());
-    saveMembership();
+    sendMembership(edited);
   }
 
   /** Saves the new statements of {@code edited}, which are sent once most servers are reached. */
   public void saveOfflineChange(Membership edited) throws IOException {
-    List<OfflineStatement> statements = new ArrayList<>(offlineChanges.statements());
-    List<Long> knownIds = new ArrayList<>(membership.listStatementIds());
-    for (long id : edited.omitStatements(knownIds).listStatementIds()) {
-      statements.add(new OfflineStatement(id, List.copyOf(knownIds)));
-      knownIds.add(id);
-    }
-    saveOfflineChanges(statements, offlineChanges.overrides());
-    membership = edited;
+    addOfflineStatements(edited, membership);
     publishOfflineChanges();
   }
 
@@ -190,6 +193,29 @@ public final class AdminSession implements Closeable {
     }
     lastExchange = connection.exchangeStatements(lastExchange.failures());
     publishOfflineChanges();
+  }
+
+  /** Records the statements that {@code edited} adds to {@code signerView}. */
+  private void addOfflineStatements(Membership edited, Membership signerView) throws IOException {
+    List<OfflineStatement> statements = new ArrayList<>(offlineChanges.statements());
+    List<Long> knownIds = new ArrayList<>(signerView.listStatementIds());
+    for (long id : edited.omitStatements(knownIds).listStatementIds()) {
+      statements.add(new OfflineStatement(id, List.copyOf(knownIds)));
+      knownIds.add(id);
+    }
+    saveOfflineChanges(statements, offlineChanges.overrides());
+    membership = membership.mergeStatements(edited.listStatements());
+  }
+
+  private void sendMembership(Membership edited) throws IOException {
+    unsentIds.addAll(
+        edited.omitStatements(getPublishedMembership().listStatementIds()).listStatementIds());
+    connection.mergeMembership(edited);
+    lastExchange = connection.exchangeStatements(lastExchange.failures());
+    if (!lastExchange.reachedServers().isEmpty()) {
+      unsentIds.clear();
+    }
+    saveMembership();
   }
 
   /** If most servers answer, signs the offline changes again on their statements and sends them. */
@@ -211,8 +237,8 @@ public final class AdminSession implements Closeable {
             .ifPresent(overrides::add);
       }
     }
-    saveOfflineChanges(offlineChanges.statements(), overrides);
-    publishMembership(editor.getMembership());
+    saveOfflineChanges(offlineChanges.statements(), overrides.stream().distinct().toList());
+    sendMembership(editor.getMembership());
   }
 
   private Membership retainStatements(List<Long> ids) {
@@ -231,7 +257,7 @@ public final class AdminSession implements Closeable {
 
   /** Saves the published statements, and the offline ones that none of them has settled. */
   private void saveMembership() throws IOException {
-    Membership published = getPublishedMembership();
+    Membership published = getPublishedMembership().omitStatements(unsentIds);
     List<OfflineStatement> unsettled =
         offlineChanges.statements().stream()
             .filter(statement -> !published.hasSettledStatement(statement.id()))
