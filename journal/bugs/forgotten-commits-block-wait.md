@@ -18,4 +18,4 @@ That left a holder that had been down since the rebuild, because the confirmatio
 **Cost.** From the code: after a rebuild with a holder down, the servers rebuild its shares of this device's saves since the last checkpoint at once, and not after `repair_after`. A wait lasts that long.
 A device that has lost write access cannot substitute, and still waits for the repair.
 
-**Tests.** `LostCommitScenarioTest#waitLongAfterARebuild*` and `#waitNeedsNoHolderThatHasBeenDown*`; `regressions/load/forgotten_commits_block_wait.py`.
+**Tests.** `LostCommitScenarioTest#waitLongAfterARebuild*` and `#waitNeedsNoHolderThatHasBeenDown*`, each seen to fail without its part of the fix; `regressions/load/forgotten_commits_block_wait.py`.

@@ -33,6 +33,6 @@ and 279 s instead of 104 while each disk operation took 9 s.
 
 **Option.** Closing such a connection. That would also end transfers on an uplink with a queue of over 10 s, which complete today.
 
-**Cost.** From the code: behind such a queue to all other sites, the limit is waived, and repair adds the shares. The delay is 10 to 15 s.
+**Cost.** From the code: behind such a queue to all other sites, the limit is waived, and repair adds the shares. In the scenario, a save takes under 16 s instead of 33 to 40.
 
 **Test.** `SiteScenarioTest#droppedUploadsToOtherSites*`.
