@@ -17,12 +17,13 @@ A repeated `--remove-new` removes a remaining copy as a new path. An undo derive
 **Regression,** found by `RestoreModelTest`. The first copies had the name under which a version is restored beside a directory. That write was then "unchanged", and
 the copy was removed (`RestorePlanScenarioTest#movedFileSurvivesADirectory*`).
 
-**Regression,** found by an independent tester (a model) with `undo_skips_file_with_ignored_root.py`. A rule that ignores the root's files prevented the copy, and so the undo. It then goes to
-the nearest directory that the undo neither renames nor removes (`#revertsARenameOverAFileIfTheRootIsIgnored`). If it is ignored there too, the undo makes no copy, or no device could
-ever complete it (`#revertsARecreatedDirectory*`). So the bug is **open** for that case. A restore skips a file whose copy is ignored.
+**Regression,** found by an independent tester (a model) with `undo_skips_file_with_ignored_root.py`. A rule that ignores the root's files prevented the copy, and so the undo. It then takes
+the first synced name on the way from the root to the deleted file, also in a new directory (`#revertsARenameOverAFileIfTheRootIsIgnored`, `#revertsARecreatedDirectory*`).
+A first repair went on without a copy if it found no path, which brought the bug back. Now a restore and an undo both skip such a file (`#skipsAnExchangeWhoseCopies*`).
+A repetition needs no copy of a file that has returned meanwhile, so only a cycle of names stays skipped (`#repeatedUndoNeedsNoCopy*`).
 The same tester's `undo_reports_its_copies_as_mass_delete.py` showed that removing 100 copies raised a notice. `SegmentDeletes` now omits them (`#temporaryCopiesAreNoMassDelete`).
 And with `restore_copies_private_file_to_open_directory.py`, a restore's copy left an owner-only directory with its own mode. It is now owner-only (`RestorePlanScenarioTest#copyOfAFile*`).
 
-**Cost.** One file of each cycle, and in an undo each file that was deleted and created again with its content, is published once more, without an upload, and other devices may download it. The command waits for that acknowledgement. Not measured.
+**Cost.** One file of each cycle, and in an undo each file that was deleted and created again with its content, is published once more, without an upload, and other devices may download it. The command waits for that acknowledgement. A new directory that holds a copy stays, and is listed as `kept`. Derived from the code, not measured.
 
 **Test.** `InterruptedRestoreScenarioTest`. `-Dinterrupted.stepInterval=1` tries every step.

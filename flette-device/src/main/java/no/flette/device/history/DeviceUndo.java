@@ -132,6 +132,7 @@ final class DeviceUndo {
         .thenCompose(_ -> tree.visitInPages(plan.removals(), this::checkFormerPath))
         .thenCompose(_ -> tree.visitInPages(plan.edits(), this::undoEdit))
         .thenCompose(_ -> tree.visitInPages(deferredRemovals, this::removeIfPathIsNeeded))
+        .thenRun(tree::invalidateDirectories)
         // A new directory can have a renamed entry's former name, or contain renamed entries.
         .thenCompose(_ -> removeDirectories(_ -> {}))
         .thenCompose(_ -> tree.visitInPages(tree.listMoves(), move -> selectMove(move, moves)))
@@ -184,15 +185,14 @@ final class DeviceUndo {
     String path = tree.resolveNode(node);
     List<Version> others = listOtherVersions(restorations.getEntry(path));
     for (Version version : former) {
-
-      MovedFileGuard.findHash(version)
-          .ifPresent(hash -> copyPathsByHash.putIfAbsent(hash, getCopyPath(removal, version)));
       if (others.stream().anyMatch(version::hasContentOf)) {
         continue;
       }
+      MovedFileGuard.findHash(version)
+          .ifPresent(hash -> copyPathsByHash.putIfAbsent(hash, getCopyPath(removal, version)));
       if (others.stream().anyMatch(other -> !tree.hasMove(other.node()))) {
         renamedFiles.addBlockedVersion(version, path, "is in use");
-      } else if (context.filter().classifyPath(path, false) != PathFilter.Verdict.SYNCED) {
+      } else if (!isSyncedFile(path)) {
         renamedFiles.addBlockedVersion(version, path, "is not synced on this device");
       }
     }
@@ -200,28 +200,66 @@ final class DeviceUndo {
   }
 
   /**
-   * No undo renames or removes the root. If a rule ignores the copy there, it is beside its file.
+   * Returns the synced path nearest to the root, which no undo renames, on the way to the deleted
+   * file. A repeated undo finds the same one. If none is synced, it is in the root.
    */
   private String getCopyPath(Removal removal, Version version) {
-    String name =
-        CopyNames.getConflictPath(
-            TemporaryCopies.UNDO_PREFIX + removal.chain().link().name(), version);
-    if (context.filter().classifyPath(name, false) == PathFilter.Verdict.SYNCED) {
-      return name;
+    List<String> names =
+        TemporaryCopies.PREFIXES.stream()
+            .map(
+                prefix ->
+                    CopyNames.getConflictPath(prefix + removal.chain().link().name(), version))
+            .toList();
+    if (isSyncedFile(names.getFirst())) {
+      return names.getFirst();
     }
-    String directory = PathKeys.getParent(tree.resolveNode(removal.chain().getNode()));
-    while (PathKeys.findAncestor(directory, this::mayChangeDirectory) != null) {
-      directory = PathKeys.getParent(directory);
-    }
-    return PathKeys.joinPath(directory, name);
+    return Stream.iterate(
+            tree.resolveNode(removal.chain().getNode()),
+            path -> !path.isEmpty(),
+            PathKeys::getParent)
+        .map(PathKeys::getParent)
+        .toList()
+        .reversed()
+        .stream()
+        .flatMap(directory -> names.stream().map(name -> PathKeys.joinPath(directory, name)))
+        .filter(this::isSyncedFile)
+        .findFirst()
+        .orElse(names.getFirst());
   }
 
-  private boolean mayChangeDirectory(String path) {
+  private boolean isSyncedFile(String path) {
+    return context.filter().classifyPath(path, false) == PathFilter.Verdict.SYNCED;
+  }
+
+  /** Returns whether the directory {@code path} is missing, or is yet to be renamed back. */
+  private boolean isUnstableDirectory(String path) {
     Entry entry = restorations.getEntry(path);
     return !path.isEmpty()
-        && (!entry.isLocalDirectory()
-            || entry.getLive().stream()
-                .anyMatch(version -> plan.isUndone(version.dot()) || tree.hasMove(version.node())));
+        && (!entry.showsDirectory()
+            || entry.view().listDirectories().stream()
+                .flatMap(node -> Stream.ofNullable(tree.findMove(node.getId())))
+                .anyMatch(move ->
+                    tree.hasLink(move.chain().link())
+                        && !path.equals(tree.resolveLocation(move.source()))
+                        && !newDirectories.contains(move.chain().getNode())));
+  }
+
+  private CompletableFuture<Boolean> createCopy(String copyPath, Version version) {
+    String directory = PathKeys.getParent(copyPath);
+    if (!isSyncedFile(copyPath)) {
+      return failedFuture(
+          new IOException(
+              "it needs the temporary copy '%s', which is ignored or outside this device's selection"
+                  .formatted(copyPath)));
+    } else if (PathKeys.findAncestor(directory, this::isUnstableDirectory) != null) {
+      return failedFuture(
+          new IOException(
+              "it needs a temporary copy in '%s', which is not restored yet; repeat the undo"
+                  .formatted(directory)));
+    }
+    return tree.ensureDirectory(directory, Map.of())
+        .thenCompose(
+            _ -> temporaryCopies.createCopy(copyPath, RestoreGuard.restrictVersion(version)));
   }
 
   private CompletableFuture<Void> undoEdit(Edit edit) {
@@ -284,18 +322,14 @@ final class DeviceUndo {
             .filter(live -> findCopyPath(live).isPresent())
             .findFirst()
             .orElse(null);
-    if (version == null
-        || renamedFiles.findBlockage(List.of(version)).isPresent()
-        || context.filter().classifyPath(findCopyPath(version).orElseThrow(), false)
-            != PathFilter.Verdict.SYNCED) {
+    if (version == null || renamedFiles.findBlockage(List.of(version)).isPresent()) {
       return removeNewFile(edit);
     }
     return FolderContext.recoverFromFailure(
         copyWritesByPath
             .computeIfAbsent(
                 findCopyPath(version).orElseThrow(),
-                copyPath ->
-                    temporaryCopies.createCopy(copyPath, RestoreGuard.restrictVersion(version)))
+                copyPath -> createCopy(copyPath, version))
             .thenCompose(_ -> removeNewFile(edit)),
         error -> {
           removedNodes.add(edit.chain().getNode());

@@ -2,6 +2,7 @@ package no.flette.device.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CopyNames;
@@ -17,13 +18,14 @@ import no.flette.platform.Lane;
  * one. So neither a crash nor a failed write leaves its content only in the history.
  */
 record TemporaryCopies(FolderContext context, Restorations restorations) {
-  static final String UNDO_PREFIX = "undo-";
   static final String RESTORE_PREFIX = "restore-";
+
+  /** An undo uses the first one that no rule ignores. */
+  static final List<String> PREFIXES = List.of("undo-", RESTORE_PREFIX);
 
   static boolean isCopyPath(String path) {
     String name = PathKeys.getName(path);
-    return (name.startsWith(UNDO_PREFIX) || name.startsWith(RESTORE_PREFIX))
-        && CopyNames.hasMarker(name);
+    return PREFIXES.stream().anyMatch(name::startsWith) && CopyNames.hasMarker(name);
   }
 
   /** Writes {@code version} to the vacant {@code path}; false if that already has the content. */

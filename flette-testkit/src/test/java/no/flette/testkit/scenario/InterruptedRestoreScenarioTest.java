@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.device.history.HistoryApi;
 import no.flette.simulation.OperationHook;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,11 +53,16 @@ class InterruptedRestoreScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "texts after a power loss")
   void undoWithIgnoredCopiesSurvivesAPowerLoss() throws IOException {
     movedFilesSurviveAPowerLossAtAnyStep(
         true,
         "beta write .fletteignore undo-*; mv A/a.dwg A/t.dwg; mv A/b.pdf A/a.dwg; mv A/t.dwg A/b.pdf");
+  }
+
+  @Test
+  void undoOfARecreatedDirectoryWithAnIgnoredRootSurvivesAPowerLoss() throws IOException {
+    movedFilesSurviveAPowerLossAtAnyStep(
+        true, "beta write .fletteignore /*\n!/A/; rm A; write A/a.dwg b && write A/b.pdf a");
   }
 
   private CompletableFuture<?> startRun(boolean isUndo, long timeMillis) throws IOException {

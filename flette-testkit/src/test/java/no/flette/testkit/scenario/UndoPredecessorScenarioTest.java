@@ -200,6 +200,31 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void skipsAnExchangeWhoseCopiesAreIgnoredEverywhere() throws IOException {
+    UndoStatus status =
+        undoCommands(
+            "write b.pdf b; write .fletteignore *.conflict-*",
+            "mv a.dwg t.dwg; mv b.pdf a.dwg; mv t.dwg b.pdf");
+
+    assertThat(status.counts().skipped()).isEqualTo(2);
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).containsEntry("a.dwg", "b").containsEntry("b.pdf", "a");
+  }
+
+  @Test
+  void repeatedUndoNeedsNoCopyOfAFileThatHasReturned() throws IOException {
+    long sinceMillis =
+        runHistory("write b.pdf b; write .fletteignore *.conflict-*", "rm a.dwg; mv b.pdf a.dwg");
+    assertThat(undoAfterDryRun(sinceMillis).counts().skipped()).isOne();
+    cluster.awaitSynced();
+
+    assertThat(undoAfterDryRun(sinceMillis).counts().skipped()).isZero();
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).containsEntry("a.dwg", "a").containsEntry("b.pdf", "b");
+  }
+
+  @Test
   void temporaryCopiesAreNoMassDelete() throws IOException {
     String writes =
         IntStream.range(0, 120)
