@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.core.FileId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -242,6 +243,32 @@ public final class Commands {
     install.failure = null;
     install.command = new InstallProgress.Command(operation, new CompletableFuture<>());
     return install.command.result();
+  }
+
+  /**
+   * Publishes a directory that is made from {@code sources}, and installs it as a colleague's. So
+   * it gets their local rights and pins on every device. An existing directory gains that node.
+   */
+  CompletableFuture<Outcome> deriveDirectory(
+      String path, List<FileId> sources, boolean isOwnerOnly, Lane lane) {
+    RowCapture action =
+        captures.beginAction(context.environment().clock().getWallMillis(), _ -> false);
+    action.getTree().overrideView(path, PathView.EMPTY);
+    if (isOwnerOnly) {
+      // An owner-only node has no sources.
+      action.getCapture().createDirectory(path, Permissions.of(Permissions.OWNER_ONLY), List.of());
+    }
+    action.getCapture().createDirectory(path, Permissions.DEFAULT, sources);
+    captures.commitAction(action, lane, context.getGeneration());
+    Entry entry = context.index().getEntry(path);
+    PathView view = entry.view().selectDirectories();
+    Version version = view.listVersions().stream().findFirst().orElse(null);
+    if (version == null) {
+      // The projection is behind, or a merged rename has taken the parent along.
+      return CompletableFuture.completedFuture(Outcome.of(Outcome.Kind.OBSOLETE));
+    }
+    return runOperation(
+        new Operation(path, entry.local(), new Operation.Target(null, view, version, false)), lane);
   }
 
   /** Makes a directory owner-only as its user would. */

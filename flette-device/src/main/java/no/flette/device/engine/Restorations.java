@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import no.flette.core.FileId;
+import java.util.List;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +140,39 @@ public final class Restorations {
           }
           return isChanged;
         });
+  }
+
+  /**
+   * Like {@link #restorePath}, for a directory whose nodes {@code movedNodes} are at other paths.
+   * It inherits their local rights and pins before it gets any content.
+   */
+  public CompletableFuture<Boolean> restoreMovedDirectory(
+      String path, @Nullable Version version, List<FileId> movedNodes, Lane lane)
+      throws IOException {
+    Entry entry = getPresentEntry(path);
+    if (isDryRun
+        || isFetchable(entry)
+        || (entry.local() != null && !entry.isLocalDirectory())
+        || context.filter().classifyPath(path, true) != PathFilter.Verdict.SYNCED
+        || entry.view().listDirectories().stream()
+            .anyMatch(node -> node.link().sources().contains(movedNodes.getFirst()))) {
+      return restorePath(path, version, true, lane);
+    }
+    requireIdle(entry, true);
+    if (index.isProjecting(path) || !localRows.isUsableDirectory(PathKeys.getParent(path))) {
+      throw new BusyException("the path changed during the restore");
+    }
+    requireValidName(path);
+    boolean isNew = entry.local() == null;
+    boolean needsChmod =
+        version != null
+            && version.item().permissions().isOwnerOnly()
+            && (entry.local() == null
+                || !entry.local().snapshot().stat().permissions().isOwnerOnly());
+    return commands
+        .deriveDirectory(path, movedNodes, needsChmod, lane)
+        .thenCompose(Restorations::toResult)
+        .thenApply(_ -> isNew || needsChmod);
   }
 
   private CompletableFuture<Boolean> restoreEntry(
@@ -430,8 +465,11 @@ public final class Restorations {
                       ? "a directory"
                       : target.isDirectory() ? "a file" : "a file with other content"));
     }
-    Optional<String> problem =
-        context.getFileSystem().findNameProblem(PathKeys.getName(entry.path()));
+    requireValidName(entry.path());
+  }
+
+  private void requireValidName(String path) throws IOException {
+    Optional<String> problem = context.getFileSystem().findNameProblem(PathKeys.getName(path));
     if (problem.isPresent()) {
       throw new IOException(problem.get());
     }

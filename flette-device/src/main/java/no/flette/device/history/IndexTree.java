@@ -36,6 +36,14 @@ record IndexTree(FolderIndex index) implements CurrentTree {
         .toList();
   }
 
+  /** Returns the files or directories that were created at {@code homePath}, and are elsewhere. */
+  List<FileId> listMovedNodes(String homePath, boolean isDirectory) {
+    return streamHomeNodes(homePath)
+        .filter(node -> node.state().isDirectory() == isDirectory && !node.path().equals(homePath))
+        .map(StoredNode::id)
+        .toList();
+  }
+
   boolean isOwnerOnly(FileId id) {
     StoredNode node = findShownNode(id);
     NodeView view = node == null ? null : index.getEntry(node.path()).view().findNode(node.id());

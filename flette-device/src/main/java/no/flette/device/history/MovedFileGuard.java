@@ -1,5 +1,6 @@
 package no.flette.device.history;
 
+import no.flette.device.index.rows.StoredNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,9 @@ final class MovedFileGuard {
   /** The files that have moved since a milestone, by their paths in it. */
   private final Map<String, FileId> movedNodesByFormerPath = new HashMap<>();
 
+  /** The directories that have moved since the restored time, by their paths at that time. */
+  private final Map<String, List<FileId>> movedDirectoriesByFormerPath = new HashMap<>();
+
   private long milestoneMillis;
   private boolean isMilestone;
   private boolean hasCompleteHistory = true;
@@ -75,6 +79,7 @@ final class MovedFileGuard {
     page.outsidePathsByFile().forEach(this::keepFile);
     page.versionsByPath()
         .forEach((formerPath, versions) -> {
+          addMovedDirectories(formerPath, versions);
           for (Version version : versions) {
             String path = tree.findPath(version.node());
             if (path != null
@@ -91,7 +96,30 @@ final class MovedFileGuard {
   /** Returns a milestone's {@code version} with its moved file's node, whose rights it inherits. */
   Version attachMovedNode(String formerPath, Version version) {
     FileId node = movedNodesByFormerPath.get(formerPath);
+    if (node == null && !hasCompleteHistory) {
+      node = tree.listMovedNodes(formerPath, false).stream().findFirst().orElse(null);
+    }
     return node != null && version.item() instanceof Item.File ? version.withNode(node) : version;
+  }
+
+  /** Returns the directories that had {@code formerPath}, or were created there if that expired. */
+  List<FileId> listMovedDirectories(String formerPath) {
+    return movedDirectoriesByFormerPath.getOrDefault(
+        formerPath, hasCompleteHistory ? List.of() : tree.listMovedNodes(formerPath, true));
+  }
+
+  private void addMovedDirectories(String formerPath, List<Version> versions) {
+    List<FileId> nodes =
+        versions.stream()
+            .filter(version -> version.item() instanceof Item.Directory)
+            .flatMap(version -> Stream.ofNullable(tree.findShownNode(version.node())))
+            .filter(node -> !node.path().equals(formerPath))
+            .map(StoredNode::id)
+            .distinct()
+            .toList();
+    if (!nodes.isEmpty()) {
+      movedDirectoriesByFormerPath.put(formerPath, nodes);
+    }
   }
 
   /** Protects the file {@code id}, which does not get its {@code formerPath} back. */
@@ -102,6 +130,9 @@ final class MovedFileGuard {
 
   /** Records that {@code versions} are about to be written to {@code formerPath}. */
   void addPendingPath(String formerPath, List<Version> versions) {
+    if (!isMilestone) {
+      addMovedDirectories(formerPath, versions);
+    }
     List<Version> live = tree.listVersions(formerPath);
     for (Version version : versions) {
       if (!(version.item() instanceof Item.Directory)

@@ -3,6 +3,7 @@ package no.flette.device.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import no.flette.core.FileId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,8 +72,15 @@ final class WorkingCopyDestination implements Destination {
         context,
         () -> {
           guard.checkNotDeleted(path);
+          MovedFileGuard movedFiles = guard.findMovedFileGuard();
+          List<FileId> movedNodes =
+              movedFiles == null ? List.of() : movedFiles.listMovedDirectories(path);
           Function<Restorations, CompletableFuture<Boolean>> change =
-              target -> target.restorePath(path, version, guard.removesNewPaths(), lane);
+              target ->
+                  movedNodes.isEmpty()
+                      ? target.restorePath(path, version, guard.removesNewPaths(), lane)
+                      : Futures.startOperation(
+                          () -> target.restoreMovedDirectory(path, version, movedNodes, lane));
           // An existing directory is at most downloaded or restricted.
           return getEntry(path).showsDirectory()
               ? change.apply(restorations)

@@ -357,12 +357,15 @@ public final class RowCapture {
       capture.createNode(
           path, save.item(), main == null ? sources : sources.mergeView(main.view()));
     } else {
+      FileId foreignNode = main == null ? null : main.findRestoredNode();
       capture.saveFile(
           path,
           save.item(),
           replaced,
           findNode(main),
-          source == null ? PathView.EMPTY : source.view());
+          source != null
+              ? source.view()
+              : foreignNode == null ? PathView.EMPTY : getShownView(foreignNode));
     }
     return getView(path).selectVersions(getSavedDots());
   }

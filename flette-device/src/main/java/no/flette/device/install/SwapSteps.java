@@ -257,7 +257,9 @@ public final class SwapSteps {
             .filter(source -> !listSourceNodes(intent.previous()).contains(source))
             .flatMap(
                 source -> Stream.concat(Stream.of(source), index.listDependents(source).stream()));
-    return Stream.concat(streamArrivingNodes(intent), sources)
+    LocalFile next = intent.next();
+    Stream<FileId> restored = Stream.ofNullable(next == null ? null : next.findRestoredNode());
+    return Stream.concat(Stream.concat(streamArrivingNodes(intent), restored), sources)
         .flatMap(node -> index.listLocalPaths(node).stream())
         .filter(path -> !path.equals(intent.path()))
         .map(path ->

@@ -146,6 +146,13 @@ public record LocalFile(
     return mapList(view.nodes(), NodeView::getId);
   }
 
+  /** Returns the node of a restored version that is not captured yet, if that is another file. */
+  public @Nullable FileId findRestoredNode() {
+    return isUnpublished && version != null && view.findNode(version.node()) == null
+        ? version.node()
+        : null;
+  }
+
   /** Returns a file that is withheld, or a directory that exists only for its children. */
   public LocalFile withoutVersion() {
     return ofView(null, PathView.EMPTY, null, snapshot, diskName);
