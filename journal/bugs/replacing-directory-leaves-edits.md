@@ -13,7 +13,7 @@ A receiver that still has the replaced file copies the moved one, and gave it th
 **Rejected.** Moving the directory's node needs the deletes below `Current` first. Their rows would need a temporary path until the scans have found the files that had left,
 and a detour would publish that name.
 
-**Cost.** A restore of an earlier time skips a replaced file, as it does whenever a renamed file has taken the name. It needs `--remove-new`, and did not before.
+**Cost.** A restore must [recognize such a move](restore-skips-replaced-directory.md).
 
 **Open.** A colleague's new file stays in `Next`. So does an edit if either file is in conflict, or the disk has no change times.
 

@@ -6,6 +6,9 @@
 
 **Cause.** By reading: since 53778111 such a file is a move and a delete. A restore leaves a moved file under its present name, and skips the deleted one whose name it has.
 
-**Fix.** Open.
+**Fix.** `FileLifetimes` treats a move that shares its action with a delete at its target like every other rename over a file. The moved file counts as deleted at
+its source, and as the successor of the replaced one. A delete and a later rename are still two actions, and are skipped as before.
 
-**Test.** `restore_skips_replaced_directory.py`.
+**Cost.** A restore keeps each later move of a file, and each delete's action, in memory. Derived from the code.
+
+**Test.** `RestoreIdentityScenarioTest#restoresBothFilesAfterADirectory*`, and `restore_skips_replaced_directory.py`.

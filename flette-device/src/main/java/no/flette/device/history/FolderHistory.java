@@ -565,6 +565,9 @@ public final class FolderHistory implements HistoryApi {
             : guard.removesNewPaths()
                 ? FileLifetimes.ofModes(tree)
                 : new FileLifetimes(tree, time.timeMillis());
+    if (lifetimes != null && undoneBurst != null) {
+      lifetimes.ignoreReplacingMoves();
+    }
     guard.setLifetimes(lifetimes);
     guard.setRestoredMillis(time.timeMillis());
     Function<String, CompletableFuture<PointInTime.Page>> readPage =

@@ -230,6 +230,7 @@ final class RestoreGuard {
     StoredNode node = tree.findShownNode(version.node());
     if (node == null
         || node.path().equals(path)
+        || (!isVersionChosen && lifetimes != null && lifetimes.hasReplacedFile(version.node()))
         || (movedFiles != null && movedFiles.isDisplaced(node.path()))) {
       return;
     }

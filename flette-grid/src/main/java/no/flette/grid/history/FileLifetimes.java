@@ -1,5 +1,6 @@
 package no.flette.grid.history;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +46,9 @@ public final class FileLifetimes {
     }
   }
 
+  /** The move of a file from {@code sourcePath}. */
+  private record Move(Action action, long rank, String sourcePath) {}
+
   private final CurrentTree tree;
   private final long restoredMillis;
   private final boolean hasOnlyModes;
@@ -52,6 +56,11 @@ public final class FileLifetimes {
   private final Map<FileId, Creation> creationsByFile = new HashMap<>();
   private final Map<FileId, Action> creatingActions = new HashMap<>();
   private final Map<FileId, Action> deletingActions = new HashMap<>();
+  private final Set<Action> allDeletingActions = new HashSet<>();
+
+  /** The moves of files since the restored time, without those of their directories. */
+  private final Map<FileId, Set<Move>> movesByFile = new HashMap<>();
+
   private final Map<FileId, Delete> deletesByFile = new HashMap<>();
   private final Map<FileId, DotSet> dotsByDeletedFile = new HashMap<>();
   private final Map<FileId, DotSet> restoredDotsByFile = new HashMap<>();
@@ -65,6 +74,8 @@ public final class FileLifetimes {
 
   /** The directories and moved entries that came to each path, by rank. */
   private final Map<String, NavigableMap<Long, FileId>> arrivalsByPath = new HashMap<>();
+
+  private boolean recordsMoves = true;
 
   /** Creates an empty record for a restore of what existed at {@code restoredMillis}. */
   public FileLifetimes(CurrentTree tree, long restoredMillis) {
@@ -80,6 +91,11 @@ public final class FileLifetimes {
   /** Returns a record that needs memory only for {@link #isOwnerOnly}, and follows no file. */
   public static FileLifetimes ofModes(CurrentTree tree) {
     return new FileLifetimes(tree, Long.MAX_VALUE, true);
+  }
+
+  /** For the undo of a mass delete, whose tree has the later moves. Call before any change. */
+  public void ignoreReplacingMoves() {
+    recordsMoves = false;
   }
 
   /** Adds the retained changes of {@code scope}. */
@@ -158,6 +174,10 @@ public final class FileLifetimes {
    * file has its last name, in the directory that held it, wherever that is now.
    */
   public String findCurrentPath(Version version, String formerPath) {
+    Move replacement = findReplacingMove(version.node());
+    if (replacement != null) {
+      return findSourcePath(replacement);
+    }
     return hasReturned(version, formerPath)
         ? formerPath
         : findPath(
@@ -165,6 +185,37 @@ public final class FileLifetimes {
             LegacyRecords.createChain(version.node(), formerPath),
             version.rank(),
             new HashSet<>());
+  }
+
+  /**
+   * Returns whether the file {@code id} has moved over another since the restored time, as when its
+   * directory replaced that one's. As after any rename over a file, it then counts as deleted at
+   * its source, and as the successor of the replaced file.
+   */
+  public boolean hasReplacedFile(FileId id) {
+    return findReplacingMove(id) != null;
+  }
+
+  private @Nullable Move findReplacingMove(FileId id) {
+    return movesByFile.getOrDefault(id, Set.of()).stream()
+        .filter(move -> allDeletingActions.contains(move.action()))
+        .min(Comparator.comparingLong(Move::rank))
+        .orElse(null);
+  }
+
+  /** Returns the former name in the directory that {@code move} left, wherever that is now. */
+  private String findSourcePath(Move move) {
+    String parentPath = PathKeys.getParent(move.sourcePath());
+    FileId parent = findDirectory(parentPath, move.rank() - 1);
+    return parent == null
+        ? move.sourcePath()
+        : PathKeys.joinPath(
+            findPath(
+                parent,
+                LegacyRecords.createChain(parent, parentPath),
+                move.rank(),
+                new HashSet<>()),
+            PathKeys.getName(move.sourcePath()));
   }
 
   /** Returns the file of {@code version}, or the moved one that edits of 0.1.0 have made of it. */
@@ -184,10 +235,12 @@ public final class FileLifetimes {
    */
   public boolean isSuccessor(FileId present, FileId former, Version version) {
     if (tree.findPath(former) != null) {
-      return false;
+      return hasReplacedFile(former) && isRestoredFrom(present, former, version);
     }
     Action deletingAction = deletingActions.get(former);
     if (isRestoredFrom(present, former, version)
+        || movesByFile.getOrDefault(present, Set.of()).stream()
+            .anyMatch(move -> move.action().equals(deletingAction))
         || (deletingAction != null && deletingAction.equals(creatingActions.get(present)))) {
       return true;
     }
@@ -231,7 +284,7 @@ public final class FileLifetimes {
     return creation != null
         && (!restoredDotsByFile
                 .getOrDefault(present, DotSet.EMPTY)
-                .intersect(dotsByDeletedFile.getOrDefault(former, DotSet.EMPTY))
+                .intersect(dotsByDeletedFile.getOrDefault(former, DotSet.of(version.dot())))
                 .isEmpty()
             || items.stream().anyMatch(item -> item.content().equals(creation.content()))
             || (!shown.isEmpty()
@@ -299,6 +352,7 @@ public final class FileLifetimes {
     Version version = change.record().findVersion();
     if (change.isDelete()) {
       deletingActions.put(id, Action.ofChange(change));
+      allDeletingActions.add(Action.ofChange(change));
       deletesByFile.merge(
           id,
           new Delete(change.getRank(), change.record().chain()),
@@ -315,6 +369,15 @@ public final class FileLifetimes {
       if (isCreation(change) && change.getRank() >= restoredMillis) {
         creatingActions.put(id, Action.ofChange(change));
         creationsByFile.put(id, new Creation(change.getRank(), file.content()));
+      }
+      String sourcePath = change.sourcePath();
+      if (sourcePath != null
+          && recordsMoves
+          && change.record().getGuard().isEmpty()
+          && change.record().timeMillis() > restoredMillis) {
+        movesByFile
+            .computeIfAbsent(id, _ -> new HashSet<>())
+            .add(new Move(Action.ofChange(change), change.getRank(), sourcePath));
       }
       if (tree.findPath(id) == null) {
         dotsByDeletedFile.merge(id, DotSet.of(version.dot()), DotSet::computeUnion);

@@ -2,6 +2,7 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +45,20 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
         .singleElement()
         .matches(skipped -> skipped.path().equals("site/plan"));
     assertEverywhere(Map.of("site/plan", isMissingOnly ? "damaged" : "draft"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P, P", "'', P", "'', Q"})
+  void restoresBothFilesAfterADirectoryHasReplacedAnother(String root, String parent)
+      throws IOException {
+    writeFiles(alpha, Map.of("P/Current/plan", "issued", "P/Next/plan", "draft"));
+    HistoryApi.Time time = markTime();
+    runCommands("rm P/Current && mv P/Next P/Current" + (parent.equals("P") ? "" : "; mv P Q"));
+
+    for (int count = 0; count < 2; count++) {
+      assertThat(restorePath(alpha, root, time).skipped()).isEmpty();
+      assertEverywhere(Map.of(parent + "/Current/plan", "issued", parent + "/Next/plan", "draft"));
+    }
   }
 
   @Test
