@@ -59,6 +59,19 @@ public record PathChange(LiveRecord record, @Nullable String sourcePath) {
     return !keep.guard().isEmpty() || record.chain().link().moveCount() > savedMoveCount;
   }
 
+  /**
+   * Returns this change of the checkpoint's {@code entry} without a source path that its version
+   * may never have had. Without its SAVE, only a first version is known to be from the home path.
+   */
+  PathChange omitUnknownSource(CheckpointEntry entry) {
+    return record.change() instanceof Change.Keep keep
+            && keep.version().editCount() > 0
+            && entry.state().live().stream()
+                .noneMatch(save -> save.dot().equals(keep.version().dot()))
+        ? new PathChange(record, null)
+        : this;
+  }
+
   public Dot getDot() {
     return record.dot();
   }

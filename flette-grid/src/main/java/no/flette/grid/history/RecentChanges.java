@@ -131,7 +131,7 @@ public final class RecentChanges implements LogSearch.Visitor {
     baseChanges.stream()
         .filter(change -> !change.isMoveWithoutSource(entry))
         .forEach(this::listChange);
-    baseChanges.forEach(this::listKeptVersion);
+    baseChanges.forEach(change -> listKeptVersion(change.omitUnknownSource(entry)));
   }
 
   private void addChange(PathChange change) {

@@ -70,6 +70,25 @@ class HistoryLookupScenarioTest extends BaseHistoryScenarioTest {
         .containsOnly(beta.getDeviceName());
   }
 
+  /** The delete ends the version's SAVE, so the checkpoint has only the KEEP of the rename. */
+  @Test
+  void versionFromAfterARenameIsNotListedUnderTheFirstName() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    runCommands("write D/a.dwg first; mv D/a.dwg D/b.dwg; write D/b.dwg second");
+    runCommands("pause; beta rm D; mv D E; resume");
+    runFor(90);
+
+    HistoryEntry version =
+        listVersions(alpha, "E/b.dwg").stream()
+            .filter(entry -> entry.kind().equals("file"))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(version.path()).isEqualTo("E/b.dwg");
+    assertThat(readVersion(alpha, version)).asString().isEqualTo("second");
+  }
+
   @Test
   void namesEverySkippedPath() throws IOException {
     for (int index = 0; index < 150; index++) {
