@@ -67,7 +67,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | A backup from within 1 s of a directory's rename reverts a later rename | None |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | None |
 | Wrong | [`--remove-new` ends a renamed directory's pin](bugs/remove-new-loses-pin-of-renamed-directory.md); not attempted | `remove_new_loses_pin_of_renamed_directory.py` |
-| Wrong | [Equal files on two pages of an output are written twice](restore-model.md#runs) | `RestorePlanScenarioTest#equalFilesAcrossPages*` |
 | Wrong, perhaps caused | After a restored disk image with a large queued import, 3 deleted files returned and 3 conflict copies appeared, in one loaded run on 09fd2354. Not traced. | `disk_image_repeats_large_import.py`, still in the group `long` |
 | Hang | U31: a busy device is minutes behind | None |
 | Hang | [Deletes wait for the hashing after a join, and changes for a saturated disk](bugs/backlog-misses-deadline.md) | None |

@@ -25,4 +25,4 @@ Not covered: renames and deletes during a restore, milestones that are created i
 | 7212d458 | 1,001 to 1,200 | 1 of 800 | The dry run renamed a file that its resolution had ended. |
 | 8ea4fd94 | 2,001 to 2,200 | 4 of 800 | The dry run left a conflict copy in a new directory. An undo restored a file where a restored directory was needed. A deleted directory on another page made its successor owner-only. One check compared the names of a conflict across devices. |
 | eac00221 | 3,001 to 3,200 | 1 of 800 | An error of the check: it missed that the colleague had deleted one of two equal files. |
-| e8aeda3e | 4,001 to 4,200, not used for fixing | 1 of 800 | **Open**, seed 4084: two equal files at one path, on different pages, give an output a conflict copy. `RestoreRun` knows only that an earlier page has taken the name, and not with which content. Not attempted. |
+| e8aeda3e | 4,001 to 4,200, not used for fixing | 1 of 800 | [Equal files on two pages](bugs/equal-files-on-two-pages.md), seed 4084. |

@@ -66,7 +66,7 @@ final class RestorePreview {
         entry.path() + "\0" + (item == null ? "" : describeContent(item)) + replaced);
   }
 
-  private static String describeContent(Item item) {
+  static String describeContent(Item item) {
     return Snapshot.getType(item) + ":" + Snapshot.getHash(item);
   }
 }

@@ -67,7 +67,10 @@ final class RestoreRun implements HistoryApi.Restore {
   private CompletableFuture<Void> pageDone = completedFuture(null);
   private boolean isSliceScheduled;
 
-  /** The paths that earlier pages have written. The nodes of a conflict can be on several pages. */
+  /**
+   * The paths that earlier pages have written, alone and with each content. The nodes of a conflict
+   * can be on several pages.
+   */
   private long[] earlierPathHashes = {};
 
   private LongStream.Builder pagePathHashes = LongStream.builder();
@@ -351,6 +354,14 @@ final class RestoreRun implements HistoryApi.Restore {
     return Arrays.binarySearch(earlierPathHashes, NewPathRemover.hashPath(path)) >= 0;
   }
 
+  private boolean isWrittenEarlier(String path, Version version) {
+    return Arrays.binarySearch(earlierPathHashes, hashContent(path, version)) >= 0;
+  }
+
+  private static long hashContent(String path, Version version) {
+    return NewPathRemover.hashPath(path + "\0" + RestorePreview.describeContent(version.item()));
+  }
+
   private boolean hasRemainingDescendant(String path) {
     String descendant = remaining.ceilingKey(path + "/");
     return descendant != null && PathKeys.isWithin(descendant, path);
@@ -411,11 +422,17 @@ final class RestoreRun implements HistoryApi.Restore {
     }
     Entry current = destination.getEntry(path);
     pagePathHashes.add(NewPathRemover.hashPath(path));
+    versions.forEach(version -> pagePathHashes.add(hashContent(path, version)));
     boolean isNameTaken = isNameTaken(path);
+    List<Version> unwritten =
+        SmallLists.filterList(versions, version -> !isWrittenEarlier(path, version));
+    if (unwritten.isEmpty()) {
+      return completedFuture(false);
+    }
     // As beside a directory, each version then gets the name of a conflict copy.
     Projection former =
         Projection.projectVersions(
-            versions, deviceName, isNameTaken || hasRemainingDescendant(path));
+            unwritten, deviceName, isNameTaken || hasRemainingDescendant(path));
     CompletableFuture<Boolean> isChanged =
         former.isDirectory() && !isNameTaken
             ? ensureDirectory(current.path(), findRestrictedVersion(former))

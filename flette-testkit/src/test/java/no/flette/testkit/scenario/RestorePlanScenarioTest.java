@@ -11,7 +11,6 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.platform.fs.FileStat;
 import no.flette.server.config.ServerConfig;
-import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,7 +99,6 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "tree/c.conflict-")
   void equalFilesAcrossPagesAreOneFile() throws IOException {
     runCommands("write a same; write z same; pause; mv a c; beta mv z c; resume");
     HistoryApi.Source time = markTime();
