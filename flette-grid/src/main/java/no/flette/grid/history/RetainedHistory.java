@@ -2,6 +2,7 @@ package no.flette.grid.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import no.flette.platform.Futures;
  */
 final class RetainedHistory {
   /** A pass finds a moved root, its former path, the files that moved there, or their ancestors. */
-  private static final int MAX_PASS_COUNT = 12;
+  private static final int MAX_PASS_COUNT = 32;
 
   private record Attempt<T>(T result, boolean isPartial) {}
 
@@ -31,7 +32,12 @@ final class RetainedHistory {
   private final DotSet baseVector;
   private final List<String> problems = new ArrayList<>();
 
-  private RetainedHistory(LogSearch search, FileScope scope, List<ParsedCheckpoint> listed) {
+  /** Whether the scope has grown in every permitted pass, so that this one may be incomplete. */
+  private final boolean isLastPass;
+
+  private RetainedHistory(
+      LogSearch search, FileScope scope, List<ParsedCheckpoint> listed, boolean isLastPass) {
+    this.isLastPass = isLastPass;
     this.scope = scope;
     this.search = search;
     this.bases = ParsedCheckpoint.removeSuperseded(listed);
@@ -53,7 +59,7 @@ final class RetainedHistory {
       Function<RetainedHistory, CompletableFuture<T>> query,
       int passCount) {
     long revision = scope.getRevision();
-    return runWithRetries(search, scope, query)
+    return runWithRetries(search, scope, query, passCount == 1)
         .whenComplete((_, _) -> scope.finishPass())
         .thenCompose(result ->
             scope.getRevision() == revision || passCount == 1
@@ -62,14 +68,17 @@ final class RetainedHistory {
   }
 
   private static <T> CompletableFuture<T> runWithRetries(
-      LogSearch search, FileScope scope, Function<RetainedHistory, CompletableFuture<T>> query) {
+      LogSearch search,
+      FileScope scope,
+      Function<RetainedHistory, CompletableFuture<T>> query,
+      boolean isLastPass) {
     return search
         .runWithRetries(
             () ->
                 search
                     .listBases()
                     .thenCompose(
-                        bases -> new RetainedHistory(search, scope, bases).runAttempt(query)),
+                        bases -> new RetainedHistory(search, scope, bases, isLastPass).runAttempt(query)),
             Attempt::isPartial)
         .thenApply(Attempt::result);
   }
@@ -97,7 +106,10 @@ final class RetainedHistory {
 
   /** Returns the reasons why the reads so far may have missed changes. */
   List<String> listProblems() {
-    return problems.stream().distinct().toList();
+    String passProblem =
+        "%d passes over the log have each found further moved files".formatted(MAX_PASS_COUNT - 1);
+    return Stream.concat(problems.stream().distinct(), Stream.ofNullable(isLastPass ? passProblem : null))
+        .toList();
   }
 
   /** Reads the entries of the scope, of one base after the other. */
