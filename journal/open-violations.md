@@ -78,7 +78,6 @@ Leads, which are not confirmed:
 - The soak profiles `office` (seed 7103), `renames` (7102) and `harsh` (7101) ran on overloaded cores and lost no acknowledged version. The history lacked 14 saves that were overwritten 4 to 18 s later.
 - A rename while a folder is archived or unshared is published as a copy.
 - The page's "Publish withheld files" also publishes paths that it does not list.
-- `flette changes` shows the saves of bundles as a mass delete.
 - A mirror that copies a file within 100 ms of its save [may still pass for a save](bugs/mirror-reverts-newer-version.md).
 - A restart during the merge of a forgotten checkpoint has no test.
 - `ForgottenOperations` drops evidence beyond 200,000 paths.

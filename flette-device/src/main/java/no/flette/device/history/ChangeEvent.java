@@ -1,5 +1,7 @@
 package no.flette.device.history;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +18,11 @@ import no.flette.core.LogRecord;
 import no.flette.device.history.ChangePage.Action;
 import org.jspecify.annotations.Nullable;
 
-/** A record as the action of a user on one file or directory. */
+/**
+ * A record as the action of a user on one file or directory.
+ *
+ * @param isReplaced whether it deletes a file, and the same action puts another one at that path
+ */
 record ChangeEvent(
     Dot dot,
     long timeMillis,
@@ -25,7 +31,14 @@ record ChangeEvent(
     Chain chain,
     @Nullable String sourcePath,
     boolean isDirectory,
-    long size) {
+    long size,
+    boolean isReplaced) {
+  private record PathAction(String path, long timeMillis) {
+    static PathAction ofRecord(LogRecord record) {
+      return new PathAction(record.getWrittenPath(), record.timeMillis());
+    }
+  }
+
   static final Comparator<ChangeEvent> NEWEST_FIRST =
       Comparator.comparingLong(ChangeEvent::timeMillis).thenComparing(ChangeEvent::dot).reversed();
 
@@ -40,6 +53,11 @@ record ChangeEvent(
     records.stream()
         .filter(LogRecord::isDelete)
         .forEach(record -> deletedPathsByNode.put(record.getNode(), record.getWrittenPath()));
+    Set<PathAction> saves =
+        records.stream()
+            .filter(record -> record.findItem() != null)
+            .map(PathAction::ofRecord)
+            .collect(Collectors.toSet());
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
       Dot dot = committed.segment().getDot(index);
@@ -57,7 +75,8 @@ record ChangeEvent(
                     ? findSourcePath(record, deletedPathsByNode)
                     : record.sourcePath(),
                 item instanceof Item.Directory || !isFileByDelete.getOrDefault(dot, true),
-                item == null ? 0 : item.getFileSize()));
+                item == null ? 0 : item.getFileSize(),
+                action == Action.DELETED && saves.contains(PathAction.ofRecord(record))));
       }
     }
     return events;

@@ -75,6 +75,7 @@ final class ChangeRows {
 
   void addEvent(ChangeEvent event) {
     if (query.isExpanded()
+        || event.isReplaced()
         || (event.action() != Action.CREATED && event.action() != Action.DELETED)) {
       slots.add(new Slot(event, null));
       return;
@@ -163,8 +164,8 @@ final class ChangeRows {
     // The change that has kept or replaced the entry gets the row, unless a filter may hide it.
     if (event.action() == Action.DELETED
         && isPresent
-        && query.device().isEmpty()
-        && query.untilMillis() == Long.MAX_VALUE) {
+        && (event.isReplaced()
+            || (query.device().isEmpty() && query.untilMillis() == Long.MAX_VALUE))) {
       return;
     }
     listedNodes.add(node);

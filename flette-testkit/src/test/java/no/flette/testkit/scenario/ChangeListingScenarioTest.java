@@ -100,6 +100,23 @@ class ChangeListingScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void directoryThatReplacesAnotherIsNoMassDelete() throws IOException {
+    List<String> paths = writeNumberedFiles(gamma, "Model/", 150);
+    long sinceMillis = markTime().timeMillis();
+
+    for (String path : paths) {
+      gamma.writeText(path.replace("Model", "Model.tmp"), "changed " + path);
+    }
+    runCommands("mv Model Old.tmp && mv Model.tmp Model && rm Old.tmp");
+
+    assertThat(readAllRows(selectSince(sinceMillis, false), 200))
+        .extracting(Row::action)
+        .isNotEmpty()
+        .doesNotContain(Action.MASS_DELETED, Action.DELETED);
+    assertThat(alpha.getProgram().listMassDeletes()).isEmpty();
+  }
+
+  @Test
   void listsEachFileOnceAcrossPagesWhileServersAreDown() throws IOException {
     long sinceMillis = markTime().timeMillis();
     List<String> expected = new ArrayList<>();
