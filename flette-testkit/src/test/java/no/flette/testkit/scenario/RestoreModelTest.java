@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class RestoreModelTest extends BaseMilestoneScenarioTest {
   private static final List<String> NAMES = List.of("a.dwg", "b.dwg", "c.dwg", "a.bak", "D", "E");
+  private static final String LOCK_PATH = "a.dwl";
 
   private final List<String> commands = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(0);
@@ -49,7 +50,10 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
   private final Set<String> concurrentTexts = new TreeSet<>();
   private final Set<String> overwrittenTexts = new TreeSet<>();
 
-  /** What {@code beta} removed while {@code gamma} was offline, whose rename may have kept it. */
+  /**
+   * What {@code beta} removed while {@code gamma} renamed it offline. Without that rename the
+   * delete stands, and the undo must list a path as changed.
+   */
   private final Set<String> concurrentlyRemovedTexts = new TreeSet<>();
 
   private int pagePathCount;
@@ -75,7 +79,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     survivors.retainAll(recorded.values());
     if (random.nextInt(3) == 0) {
       commands.add("alpha opens a.dwg");
-      alpha.writeText("a.dwl", "lock");
+      alpha.writeText(LOCK_PATH, "lock");
     }
     boolean isMilestone = random.nextBoolean();
     Function<Boolean, HistoryApi.Source> createSource =
@@ -89,12 +93,19 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     workConcurrently();
     RestoreStatus status = alpha.awaitResult(restore::awaitCompletion);
 
+    if (alpha.listEntries().containsKey(LOCK_PATH)) {
+      alpha.getDisk().deleteFile(LOCK_PATH);
+      runFor(40);
+    }
     cluster.awaitSynced();
     String description =
         "%s\nmilestone %s\n%s\n%s"
             .formatted(String.join("; ", commands), isMilestone, preview.skipped(), status);
-    Map<String, String> actual = beta.readAllTexts();
-    Map<String, FileStat> entries = beta.listEntries();
+    Map<String, String> actual = alpha.readAllTexts();
+    Map<String, FileStat> entries = alpha.listEntries();
+    assertThat(describeEntries(beta.getDisk(), ""))
+        .as("%s", description)
+        .isEqualTo(describeEntries(alpha.getDisk(), ""));
     List<String> skipped = listSkippedPaths(status);
     assertThat(status.error()).as("%s", description).isNull();
     survivors.removeAll(overwrittenTexts);
@@ -113,8 +124,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
       boolean isRestored =
           former != null
               && present != null
-              && (Objects.equals(recorded.get(path), actual.get(path))
-                  || listConflictTexts(recorded, path).equals(listConflictTexts(actual, path)))
+              && Objects.equals(recorded.get(path), actual.get(path))
               && (present.permissions().isOwnerOnly() || !former.permissions().isOwnerOnly());
       boolean isNamed = skipped.contains(path) || (!skipped.isEmpty() && CopyNames.hasMarker(path));
       boolean isConcurrent =
@@ -137,6 +147,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     createMilestone(alpha, "", "issued", YEAR);
     HistoryApi.Time time = markTime();
     List<String> recorded = describeEntries(alpha.getDisk(), "");
+    List<String> recordedCopies = listConflictCopies(alpha.getDisk(), "");
     commands.add("MARK");
     runActions(8, true);
     HistoryApi.MilestoneName milestone = new HistoryApi.MilestoneName("issued");
@@ -167,11 +178,23 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
     for (SimulatedDevice device : List.of(alpha, gamma)) {
       for (String prefix : List.of("time/", "milestone/")) {
-        assertThat(describeEntries(device.getNode().getDisk(OUTPUT_DISK), prefix))
+        SimulatedDisk output = device.getNode().getDisk(OUTPUT_DISK);
+        assertThat(List.of(describeEntries(output, prefix), listConflictCopies(output, prefix)))
             .as("%s of %s after %s", prefix, device.getDeviceName(), String.join("; ", commands))
-            .isEqualTo(recorded);
+            .containsExactly(recorded, recordedCopies);
       }
     }
+  }
+
+  /** Returns the path of the main file once for each conflict copy. */
+  private static List<String> listConflictCopies(SimulatedDisk disk, String prefix)
+      throws IOException {
+    return disk.listRecursively().keySet().stream()
+        .filter(path -> path.startsWith(prefix) && !PathKeys.isWithin(path, ".flette"))
+        .filter(CopyNames::hasMarker)
+        .map(path -> CopyNames.removeMarker(path.substring(prefix.length())))
+        .sorted()
+        .toList();
   }
 
   /** Which version of a conflict has the plain name depends on the device. */
@@ -228,21 +251,23 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
             && commands.stream()
                 .noneMatch(command -> command.matches(".*beta write \\S+ " + text + "(;.*)?")));
 
-    survivors.removeAll(concurrentlyRemovedTexts);
-
     UndoStatus preview = undoGamma(alpha, timeMillis, true);
     UndoStatus status = undoGamma(alpha, timeMillis, false);
 
     cluster.awaitSynced();
     String description =
         "%s\n%s\n%s".formatted(String.join("; ", commands), preview.paths(), status.paths());
+    if (status.counts().changedSince() > 0) {
+      survivors.removeAll(concurrentlyRemovedTexts);
+    }
     assertThat(beta.readAllTexts().values()).as("%s", description).containsAll(survivors);
+    assertThat(describeEntries(beta.getDisk(), ""))
+        .as("%s", description)
+        .isEqualTo(describeEntries(alpha.getDisk(), ""));
     assertThat(preview.counts()).as("%s", description).isEqualTo(status.counts());
     if (!hasColleague) {
-      assertThat(
-              status.counts().skipped() > 0
-                  || describeTexts(beta.readAllTexts()).equals(describeTexts(recorded)))
-          .as("%s in %s", description, beta.readAllTexts())
+      assertThat(status.counts().skipped() > 0 || alpha.readAllTexts().equals(recorded))
+          .as("%s in %s instead of %s", description, alpha.readAllTexts(), recorded)
           .isTrue();
     }
   }
@@ -258,23 +283,6 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     runActions(6, true);
   }
 
-  /** Returns the text of {@code path} and of its copies. Any of them may get the plain name. */
-  private static List<String> listConflictTexts(Map<String, String> texts, String path) {
-    return texts.entrySet().stream()
-        .filter(
-            entry -> CopyNames.removeMarker(entry.getKey()).equals(CopyNames.removeMarker(path)))
-        .map(Map.Entry::getValue)
-        .sorted()
-        .toList();
-  }
-
-  private static List<String> describeTexts(Map<String, String> texts) {
-    return texts.entrySet().stream()
-        .map(entry -> CopyNames.removeMarker(entry.getKey()) + " " + entry.getValue())
-        .sorted()
-        .toList();
-  }
-
   private static List<String> listSkippedPaths(RestoreStatus status) {
     return status.skipped().stream().map(HistoryApi.SkippedPath::path).sorted().toList();
   }
@@ -288,9 +296,13 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
       if (!command.isEmpty() && !concurrentCommand.isEmpty()) {
         commands.add("pause; %s; %s; resume".formatted(command, concurrentCommand));
         List<String> texts = new ArrayList<>(beta.readAllTexts().values());
+        Map<String, String> before = gamma.readAllTexts();
         runCommandsWithoutSync("pause; %s; %s".formatted(command, concurrentCommand));
         // Racing renames that change the extension leave a text in two files.
         beta.readAllTexts().values().forEach(texts::remove);
+        Map<String, String> moved = gamma.readAllTexts();
+        moved.entrySet().removeAll(before.entrySet());
+        texts.retainAll(moved.values());
         concurrentlyRemovedTexts.addAll(texts);
         runCommands("resume");
       } else if (!command.isEmpty()) {

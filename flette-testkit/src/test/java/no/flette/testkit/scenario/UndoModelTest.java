@@ -90,20 +90,13 @@ class UndoModelTest extends BaseHistoryScenarioTest {
     assertThat(status.error()).isNull();
 
     cluster.awaitSynced();
-    if (hasConcurrentWork && status.counts().skipped() > 0) {
-      commands.add("repeated after " + status);
-      status = undoGamma(alpha, sinceMillis, false);
-      cluster.awaitSynced();
-    }
     String description = String.join("; ", commands) + "\n" + status;
     Map<String, String> expected = new TreeMap<>();
     List<ModelFile> remaining = files.stream().filter(file -> file.text.undone != null).toList();
     remaining.forEach(file -> expected.put(file.getUndonePath(), file.text.undone));
     assertThat(beta.readAllTexts()).as("%s", description).isEqualTo(expected);
     assertThat(status.counts().skipped()).as("%s", description).isZero();
-    if (!hasConcurrentWork) {
-      assertThat(preview.counts()).as("%s\n%s", description, preview).isEqualTo(status.counts());
-    }
+    assertThat(preview.counts()).as("%s\n%s", description, preview).isEqualTo(status.counts());
     Map<String, FileStat> entries = beta.listEntries();
     for (ModelFile file : remaining) {
       assertThat(
