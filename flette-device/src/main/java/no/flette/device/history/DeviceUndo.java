@@ -376,15 +376,16 @@ final class DeviceUndo {
       return completedFuture(null);
     }
     return report.observeChange(
-        Outcome.REMOVED,
-        restorations.getPresentPath(path),
-        null,
-        removePath(node, path)
-            .whenComplete((_, error) -> {
-              if (error != null) {
-                retainedNodes.add(node);
-              }
-            }));
+        new PathOutcome(Outcome.REMOVED, restorations.getPresentPath(path), null, null),
+        removePath(node, path),
+        () -> {
+          if (tree.hasLeftPath(node, path)) {
+            removedNodes.remove(node);
+            return Optional.of(removeNewFile(edit));
+          }
+          retainedNodes.add(node);
+          return Optional.empty();
+        });
   }
 
   /** Skips a file whose content would be lost, because its former path does not get it back. */
@@ -613,7 +614,7 @@ final class DeviceUndo {
       return completedFuture(null);
     }
     BooleanSupplier isInPlace =
-        () -> restored.stream().allMatch(restoration -> isInPlace(restoration, path));
+        () -> restored.stream().allMatch(restoration -> path.equals(findTargetPath(restoration)));
     CompletableFuture<Boolean> isChanged;
     if (!isInPlace.getAsBoolean()) {
       isChanged = failedFuture(createChangedPathError());
@@ -624,22 +625,27 @@ final class DeviceUndo {
           tree.ensureParent(new Location(restored.getFirst().node(), "", null), path)
               .thenCompose(_ -> writeVersions(entry, versions, others, isInPlace));
     }
+    PathOutcome outcome =
+        new PathOutcome(Outcome.RESTORED, restorations.getPresentPath(path), null, null);
     return report.observeChange(
-        Outcome.RESTORED,
-        restorations.getPresentPath(path),
-        null,
-        isChanged.whenComplete((_, error) -> {
-          if (error != null) {
-            versions.forEach(
-                version -> renamedFiles.addBlockedVersion(version, path, "was not restored"));
+        outcome,
+        isChanged,
+        () -> {
+          String movedPath = findTargetPath(restored.getFirst());
+          // Of several versions, one may have been written already.
+          if (restored.size() == 1 && movedPath != null && !movedPath.equals(path)) {
+            return Optional.of(restorePath(movedPath, restored));
           }
-        }));
+          versions.forEach(
+              version -> renamedFiles.addBlockedVersion(version, path, "was not restored"));
+          return Optional.empty();
+        });
   }
 
-  /** Returns false after a colleague's rename of the node or an ancestor, or a delete of it. */
-  private boolean isInPlace(Restoration restoration, String path) {
+  /** Changes with a colleague's rename of the node or an ancestor. Null after a delete of it. */
+  private @Nullable String findTargetPath(Restoration restoration) {
     FileId node = restoration.node();
-    return path.equals(restoration.isOverwrite() ? tree.findPath(node) : tree.resolveNode(node));
+    return restoration.isOverwrite() ? tree.findPath(node) : tree.resolveNode(node);
   }
 
   /**

@@ -2,6 +2,8 @@ package no.flette.device.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import no.flette.device.history.UndoStatus.PathOutcome;
+import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -240,13 +242,28 @@ final class UndoMoves {
       skipStep(step);
       return completedFuture(null);
     }
+    FileId node = step.move().chain().getNode();
     return report.observeChange(
-        Outcome.RENAMED,
-        firstPaths.getOrDefault(
-            step.move().chain().getNode(), restorations.getPresentPath(step.path())),
-        tree.getPresentLocation(step.targetPath()),
+        new PathOutcome(
+            Outcome.RENAMED,
+            firstPaths.getOrDefault(node, restorations.getPresentPath(step.path())),
+            tree.getPresentLocation(step.targetPath()),
+            null),
         tree.ensureParent(step.move().source(), step.targetPath())
-            .thenCompose(_ -> renameNode(step, step.targetPath())));
+            .thenCompose(_ -> renameNode(step, step.targetPath())),
+        () -> {
+          if (!tree.hasLink(step.move().chain().link())
+              || !(tree.hasLeftPath(node, step.path()) || hasTargetMoved(step))) {
+            return Optional.empty();
+          }
+          // A colleague has renamed an ancestor. The next round has the new paths.
+          pendingMoves.put(node, step.move());
+          return Optional.of(completedFuture(null));
+        });
+  }
+
+  private boolean hasTargetMoved(Step step) {
+    return !tree.resolveLocation(step.move().source()).equals(step.targetPath());
   }
 
   /** The temporary name keeps the extension, because a new one would make it another file. */

@@ -1,5 +1,8 @@
 package no.flette.device.history;
 
+import no.flette.platform.Futures;
+import java.util.function.Supplier;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -49,19 +52,29 @@ final class UndoReport {
     addOutcome(new PathOutcome(Outcome.SKIPPED, path, null, reason));
   }
 
-  /** Reports {@code outcome} if {@code isChanged} yields true, and skips the path if it fails. */
+  /**
+   * Reports {@code outcome} if {@code isChanged} yields true. If that fails, the path is skipped,
+   * unless {@code startRetry} repeats the change where a colleague's rename has taken it.
+   */
   CompletableFuture<Void> observeChange(
-      Outcome outcome,
-      String path,
-      @Nullable String targetPath,
-      CompletableFuture<Boolean> isChanged) {
-    return FolderContext.recoverFromFailure(
-        isChanged.thenAccept(result -> {
+      PathOutcome outcome,
+      CompletableFuture<Boolean> isChanged,
+      Supplier<Optional<CompletableFuture<Void>>> startRetry) {
+    return isChanged
+        .thenAccept(result -> {
           if (result) {
-            addOutcome(new PathOutcome(outcome, path, targetPath, null));
+            addOutcome(outcome);
           }
-        }),
-        error -> skipPath(path, Errors.describeError(error)));
+        })
+        .exceptionallyCompose(error -> {
+          String reason = Errors.describeError(Futures.requireIoException(error));
+          return startRetry
+              .get()
+              .orElseGet(() -> {
+                skipPath(outcome.path(), reason);
+                return CompletableFuture.completedFuture(null);
+              });
+        });
   }
 
   UndoStatus.Counts getCounts() {

@@ -113,6 +113,12 @@ final class UndoTree {
         : restorations.findPlannedPath(presentPath);
   }
 
+  /** Returns whether another path than {@code path} shows {@code node}. */
+  boolean hasLeftPath(FileId node, String path) {
+    String shownPath = findPath(node);
+    return shownPath != null && !shownPath.equals(path);
+  }
+
   /** Records a resolution that ends the other files of {@code entry}, also in a dry run. */
   void addResolution(Entry entry, FileId keptNode) {
     entry.view().listFiles().stream()
