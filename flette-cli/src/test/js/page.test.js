@@ -150,6 +150,11 @@ async function filterActivity(valuesByLabel) {
 /** Returns a value for a time input, later than all changes so far. Inputs have whole seconds. */
 async function markLocalTime() {
   syncDevices();
+  return awaitNextSecond();
+}
+
+/** Returns a value for a time input, later than the call. */
+async function awaitNextSecond() {
   await setTimeout(1000);
   const localTime = new Date(Date.now() - new Date().getTimezoneOffset() * 60_000);
   return localTime.toISOString().slice(0, 19).replace(/:00$/, "");
@@ -1060,6 +1065,23 @@ test("a renamed file is found by its former name, and no restore duplicates it",
   await page.getByRole("row", { name: "Navn/site.jpg was Navn/site.jpeg" }).waitFor();
 });
 
+test("an offline rename that extends the stem is found, although it arrived after Since", async () => {
+  writeFile("d001", "Borte/A301.dwg", "plan");
+  syncDevices();
+  runOnDevice("d001", "pause");
+  fs.renameSync(getPath("d001", "Borte/A301.dwg"), getPath("d001", "Borte/A301.rev2.dwg"));
+  await setTimeout(3000);
+  const since = await awaitNextSecond();
+  runOnDevice("d001", "resume");
+  syncDevices();
+  await openDirectory("Borte");
+  await clickLink("Activity here");
+  await filterActivity({ Since: since, Search: "A301.dwg" });
+  await page.getByText("No matching changes.").waitFor();
+  await clickLink("Include the 7 days before");
+  await page.getByRole("row", { name: "Borte/A301.rev2.dwg was Borte/A301.dwg" }).waitFor();
+});
+
 test("many conflicts are compared at once, and an emptied page leads to the first", async () => {
   createConflicts(...Array.from({ length: 101 }, (_, index) => `Strid/${100 + index}.txt`));
   await openTab("Conflicts");
@@ -1104,6 +1126,28 @@ test("a colleague's claim is shown, and one's own is made and released", async (
   runOnDevice("d001", "release", file);
   await page.getByText("Claimed by").first().waitFor({ state: "detached" });
   assert.doesNotMatch(runOnDevice("d000", "changes", FOLDER), /claims/);
+});
+
+test("a deleted directory returns below its renamed parent", async () => {
+  for (let number = 100; number < 210; number++) {
+    writeFile("d001", `Etappe/Ark/${number}.dwg`, `sheet ${number}`);
+  }
+  syncDevices();
+  // This gap separates the deletes from those of the earlier tests.
+  await setTimeout(6000);
+  fs.rmSync(getPath("d001", "Etappe/Ark"), { recursive: true });
+  syncDevices();
+  fs.renameSync(getPath("d001", "Etappe"), getPath("d001", "Trinn"));
+  syncDevices();
+  await openTab("Overview");
+  await page
+    .locator(".notice", { hasText: "Ark" })
+    .getByRole("button", { name: "Undo delete" })
+    .click();
+  await page.getByRole("button", { name: "Restore 110 files" }).click();
+  await page.getByText("Ark: restored 111 items").waitFor();
+  assert.equal(readFile("d000", "Trinn/Ark/209.dwg"), "sheet 209");
+  assert.ok(!fs.existsSync(getPath("d000", "Etappe")));
 });
 
 test("files on demand are opened, pinned and freed", async () => {
