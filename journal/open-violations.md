@@ -39,7 +39,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | A23: [a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
-| Leak | [`--remove-new` lifts local rights](bugs/remove-new-loses-local-access.md) | None; `remove_new_loses_pin_of_renamed_directory.py` has the same cause |
 | Leak | [An evicted file loses its local rights in an overwriting rename](bugs/evicted-file-loses-access-in-overwriting-rename.md) | `evicted_file_loses_access_in_overwriting_rename.py` |
 | Wrong, caused | [A bundle that is rewritten in place undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md) | `BundleSaveScenarioTest#saveInPlace*` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
@@ -66,7 +65,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Wrong | A backup from within 1 s of a directory's rename reverts a later rename | None |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | None |
-| Wrong | [`--remove-new` ends a renamed directory's pin](bugs/remove-new-loses-pin-of-renamed-directory.md); not attempted | `remove_new_loses_pin_of_renamed_directory.py` |
+| Wrong | [`--remove-new` leaves a selection, and an exchanged file's pin, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAnExchangedFile` |
 | Wrong, perhaps caused | After a restored disk image with a large queued import, 3 deleted files returned and 3 conflict copies appeared, in one loaded run on 09fd2354. Not traced. | `disk_image_repeats_large_import.py`, still in the group `long` |
 | Hang | U31: a busy device is minutes behind | None |
 | Hang | [Deletes wait for the hashing after a join, and changes for a saturated disk](bugs/backlog-misses-deadline.md) | None |

@@ -6,4 +6,9 @@
 
 **Cause.** The pin follows the rename. The restore then creates the entries again and deletes the renamed ones, so `PinnedPaths` finds no successor. An undo renames them back.
 
-**Fix.** Open.
+**Fix.** The restored directory [names the renamed one as its source](remove-new-loses-local-access.md), which has the cost. A pin follows a directory's first source.
+
+**Open.** A selection follows only moves. A file's pin follows a source only once its own node is gone, which an exchange does not cause.
+Both need the restore to rename nodes back.
+
+**Test.** `RestoredSourceScenarioTest#pinFollows`, and the script. `#selectionFollows` and `#pinFollowsAnExchangedFile` are expected to fail.
