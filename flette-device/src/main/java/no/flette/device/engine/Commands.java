@@ -246,10 +246,10 @@ public final class Commands {
   }
 
   /**
-   * Publishes a directory that is made from {@code sources}, and installs it as a colleague's. So
+   * Publishes a directory that is made from {@code sources}, to be installed like a colleague's. So
    * it gets their local rights and pins on every device. An existing directory gains that node.
    */
-  CompletableFuture<Outcome> deriveDirectory(
+  void deriveDirectory(
       String path, List<FileId> sources, boolean isOwnerOnly, Lane lane) {
     RowCapture action =
         captures.beginAction(context.environment().clock().getWallMillis(), _ -> false);
@@ -260,15 +260,7 @@ public final class Commands {
     }
     action.getCapture().createDirectory(path, Permissions.DEFAULT, sources);
     captures.commitAction(action, lane, context.getGeneration());
-    Entry entry = context.index().getEntry(path);
-    PathView view = entry.view().selectDirectories();
-    Version version = view.listVersions().stream().findFirst().orElse(null);
-    if (version == null) {
-      // The projection is behind, or a merged rename has taken the parent along.
-      return CompletableFuture.completedFuture(Outcome.of(Outcome.Kind.OBSOLETE));
-    }
-    return runOperation(
-        new Operation(path, entry.local(), new Operation.Target(null, view, version, false)), lane);
+    table.requestInstall(path, lane, context.getGeneration());
   }
 
   /** Makes a directory owner-only as its user would. */

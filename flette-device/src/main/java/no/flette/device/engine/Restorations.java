@@ -1,5 +1,8 @@
 package no.flette.device.engine;
 
+import no.flette.platform.RetryTimer;
+import no.flette.platform.RetryPolicy;
+import java.time.Duration;
 import no.flette.core.FileId;
 import java.util.List;
 import java.io.IOException;
@@ -49,6 +52,10 @@ public final class Restorations {
 
   private static final String OPEN_FILE_MESSAGE =
       "the file is open in an application; close it first";
+
+  /** Polls for about a minute. */
+  private static final RetryPolicy INSTALL_POLL_POLICY =
+      new RetryPolicy(new RetryTimer.Delays(Duration.ofMillis(20), Duration.ofMillis(500)), 120);
 
   private final LocalRows localRows;
   private final RestoreRemovals restoreRemovals;
@@ -169,10 +176,32 @@ public final class Restorations {
             && version.item().permissions().isOwnerOnly()
             && (entry.local() == null
                 || !entry.local().snapshot().stat().permissions().isOwnerOnly());
-    return commands
-        .deriveDirectory(path, movedNodes, needsChmod, lane)
-        .thenCompose(Restorations::toResult)
+    commands.deriveDirectory(path, movedNodes, needsChmod, lane);
+    return INSTALL_POLL_POLICY
+        .runOperation(
+            context.getScheduler(), () -> checkInstalled(path), BusyException.class::isInstance)
         .thenApply(_ -> isNew || needsChmod);
+  }
+
+  /** Fails unless the working copy has applied every node of the directory {@code path}. */
+  private CompletableFuture<Boolean> checkInstalled(String path) {
+    Entry entry = index.getEntry(path);
+    LocalFile local = entry.local();
+    PathTask task = table.findTask(path);
+    if (isFetchable(entry)) {
+      return fetchAndRetry(path);
+    } else if (local != null
+        && local.isDirectory()
+        && entry.view().listDirectories().stream()
+            .allMatch(node -> local.view().findNode(node.getId()) != null)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return CompletableFuture.failedFuture(
+        task == null
+            ? new IOException("the directory changed during the restore")
+            : task.blockage == null
+                ? new BusyException("the directory is not installed yet")
+                : new IOException(task.blockage.reason()));
   }
 
   private CompletableFuture<Boolean> restoreEntry(

@@ -20,6 +20,7 @@ class InterruptedRestoreScenarioTest extends BaseHistoryScenarioTest {
   @CsvSource({
     "false, mv A/a.dwg A/t.dwg; mv A/b.pdf A/a.dwg; mv A/t.dwg A/b.pdf",
     "false, mv A/a.dwg t.dwg; write A/a.dwg/n.dwg new; mv t.dwg A/a.dwg/t.dwg",
+    "false, mv A Z; write A/a.dwg new",
     "true, mv A/a.dwg A/t.dwg; mv A/b.pdf A/a.dwg; mv A/t.dwg A/b.pdf"
   })
   void movedFilesSurviveAPowerLossAtAnyStep(boolean isUndo, String commands) throws IOException {

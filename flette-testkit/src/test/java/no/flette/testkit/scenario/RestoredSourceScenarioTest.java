@@ -2,6 +2,7 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +95,24 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(beta.readAllTexts()).containsKey(pinnedPath.equals("A/S") ? "A/S/s.dwg" : "A/a.dwg");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mv A Z", "restrict A; mv A Z", "mv A T; mv B A; mv T B"})
+  void deviceWithFilesOnDemandRestoresAsItsDryRunSays(String commands) throws IOException {
+    beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, 1000L)));
+    beta.restartProcess();
+    HistoryApi.Time time = markFormerTree();
+    runCommands(commands);
+
+    RestoreStatus preview =
+        restorePath(beta, "", new HistoryApi.Time(time.timeMillis(), false, false, true, true));
+    RestoreStatus status = restorePath(beta, "", time);
+
+    assertThat(status.skipped()).isEmpty();
+    assertThat(status.restoredCount()).isEqualTo(preview.restoredCount());
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts()).isEqualTo(FILES);
+  }
+
   @Test
   @ExpectedFailure(messagePart = "pins")
   void pinFollowsAnExchangedFile() throws IOException {
@@ -113,7 +132,7 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(beta.readAllTexts()).as("selected files").containsOnlyKeys("B/a.dwg");
   }
 
-  private HistoryApi.Source markFormerTree() throws IOException {
+  private HistoryApi.Time markFormerTree() throws IOException {
     writeFiles(alpha, FILES);
     createMilestone(alpha, "", "issued", YEAR);
     return new HistoryApi.Time(markTime().timeMillis(), false, false, true, false);
