@@ -1,6 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.core.FileId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.core.CopyNames;
+import no.flette.core.FileId;
 import no.flette.core.NodeState;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
@@ -249,8 +249,7 @@ public final class Commands {
    * Publishes a directory that is made from {@code sources}, to be installed like a colleague's. So
    * it gets their local rights and pins on every device. An existing directory gains that node.
    */
-  void deriveDirectory(
-      String path, List<FileId> sources, boolean isOwnerOnly, Lane lane) {
+  void deriveDirectory(String path, List<FileId> sources, boolean isOwnerOnly, Lane lane) {
     RowCapture action =
         captures.beginAction(context.environment().clock().getWallMillis(), _ -> false);
     action.getTree().overrideView(path, PathView.EMPTY);

@@ -1,14 +1,12 @@
 package no.flette.device.engine;
 
-import no.flette.platform.RetryTimer;
-import no.flette.platform.RetryPolicy;
-import java.time.Duration;
-import no.flette.core.FileId;
-import java.util.List;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
@@ -32,6 +30,8 @@ import no.flette.device.work.FolderContext;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
+import no.flette.platform.RetryPolicy;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;

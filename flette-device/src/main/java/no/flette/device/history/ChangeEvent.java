@@ -1,12 +1,12 @@
 package no.flette.device.history;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.CommittedSegment;

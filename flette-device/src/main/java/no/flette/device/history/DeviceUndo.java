@@ -206,9 +206,8 @@ final class DeviceUndo {
   private String getCopyPath(Removal removal, Version version) {
     List<String> names =
         TemporaryCopies.PREFIXES.stream()
-            .map(
-                prefix ->
-                    CopyNames.getConflictPath(prefix + removal.chain().link().name(), version))
+            .map(prefix ->
+                CopyNames.getConflictPath(prefix + removal.chain().link().name(), version))
             .toList();
     if (isSyncedFile(names.getFirst())) {
       return names.getFirst();
@@ -328,8 +327,7 @@ final class DeviceUndo {
     return FolderContext.recoverFromFailure(
         copyWritesByPath
             .computeIfAbsent(
-                findCopyPath(version).orElseThrow(),
-                copyPath -> createCopy(copyPath, version))
+                findCopyPath(version).orElseThrow(), copyPath -> createCopy(copyPath, version))
             .thenCompose(_ -> removeNewFile(edit)),
         error -> {
           removedNodes.add(edit.chain().getNode());

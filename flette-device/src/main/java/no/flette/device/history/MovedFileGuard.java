@@ -1,6 +1,5 @@
 package no.flette.device.history;
 
-import no.flette.device.index.rows.StoredNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +18,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.StoredNode;
 import no.flette.grid.history.PointInTime;
 import org.jspecify.annotations.Nullable;
 

@@ -2,8 +2,8 @@ package no.flette.device.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;

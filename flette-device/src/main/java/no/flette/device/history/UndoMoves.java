@@ -2,8 +2,6 @@ package no.flette.device.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import no.flette.device.history.UndoStatus.PathOutcome;
-import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +23,7 @@ import no.flette.core.NodeView;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.Restorations;
 import no.flette.device.history.UndoStatus.Outcome;
+import no.flette.device.history.UndoStatus.PathOutcome;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.UndoPlan.Move;
 import no.flette.platform.AsyncLoop;

@@ -1,19 +1,17 @@
 package no.flette.device.history;
 
-import no.flette.platform.Futures;
-import java.util.function.Supplier;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import no.flette.device.history.UndoStatus.Outcome;
 import no.flette.device.history.UndoStatus.PathOutcome;
-import no.flette.device.work.FolderContext;
 import no.flette.platform.Errors;
-import org.jspecify.annotations.Nullable;
+import no.flette.platform.Futures;
 
 /** Collects the outcomes of one undo. */
 final class UndoReport {

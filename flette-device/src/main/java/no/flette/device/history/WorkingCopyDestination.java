@@ -3,7 +3,6 @@ package no.flette.device.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import no.flette.core.FileId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.core.CopyNames;
+import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;

@@ -2,7 +2,6 @@ package no.flette.grid.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -77,8 +77,8 @@ final class RetainedHistory {
             () ->
                 search
                     .listBases()
-                    .thenCompose(
-                        bases -> new RetainedHistory(search, scope, bases, isLastPass).runAttempt(query)),
+                    .thenCompose(bases ->
+                        new RetainedHistory(search, scope, bases, isLastPass).runAttempt(query)),
             Attempt::isPartial)
         .thenApply(Attempt::result);
   }
@@ -108,7 +108,8 @@ final class RetainedHistory {
   List<String> listProblems() {
     String passProblem =
         "%d passes over the log have each found further moved files".formatted(MAX_PASS_COUNT - 1);
-    return Stream.concat(problems.stream().distinct(), Stream.ofNullable(isLastPass ? passProblem : null))
+    return Stream.concat(
+            problems.stream().distinct(), Stream.ofNullable(isLastPass ? passProblem : null))
         .toList();
   }
 

@@ -2,7 +2,6 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code beta} has set on an entry follows a restore that gives it its former path. */
 class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
@@ -41,7 +41,7 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
     "milestone, mv A Z,                                                  Z,       A",
     "milestone, mv A/a.dwg t.dwg; mv B/a.dwg A/a.dwg; mv t.dwg B/a.dwg,  B/a.dwg, A/a.dwg",
     "expired,   mv A Z,                                                  Z,       A",
-    "expired,   mv A/a.dwg A/z.dwg,                                      A/z.dwg, A/a.dwg"
+    "expired,   mv A/a.dwg A/z.dwg; write n n; rm n,                     A/z.dwg, A/a.dwg"
   })
   void restrictionFollows(String kind, String commands, String movedPath, String formerPath)
       throws IOException {
