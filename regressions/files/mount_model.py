@@ -3,7 +3,8 @@
 Usage: mount_model.py FIRST_SEED SEED_COUNT [ROUND_COUNT [BATCH_SIZE]]
 In each round a program may keep a file open, then a colleague changes the folder or the laptop pins or frees a path, and then up to
 three operations run in the mount without a pause. Every version has its own content. A save conflicts with a version that was never
-on the laptop or that an open file hides, and never with one that was read or written in the mount.
+on the laptop, that an open file hides, or that an earlier operation of the round has downloaded without reading it. It never conflicts with one that was read or
+wholly written in the mount.
 BATCH_SIZE seeds run interleaved, each in its own directory, and share the waits.
 """
 import mmap
@@ -76,6 +77,7 @@ class Episode:
         self.mount, self.remote, self.local = mount_point / self.name, desktop.root / self.name, laptop.root / self.name
         self.model = cluster.temporary_directory / self.name
         self.seen_contents, self.downloaded_contents, self.required_conflicts = set(), set(), set()
+        self.unread_contents = set()
         self.open_path = self.open_content = None
         self.name_count = 0
 
@@ -146,6 +148,7 @@ class Episode:
         name, path, apply_change = self.choose_change(self.open_path if self.random.random() < 0.6 else None)
         previous = read_file(self.model / path)
         is_hidden = path == self.open_path and previous != self.open_content
+        is_unread = previous not in self.seen_contents and (previous in self.unread_contents or previous not in self.downloaded_contents)
         self.downloaded_contents.update(read_tree(self.local).values() if name.startswith("rename") else [])
         try:
             result = apply_change(self.mount)
@@ -161,10 +164,12 @@ class Episode:
         expected = apply_change(self.model)
         if name == "read":
             check_equal("content", result, expected)
-        if name.startswith("save") and previous not in self.seen_contents and (is_hidden or previous not in self.downloaded_contents):
+        if name.startswith("save") and (is_unread or (is_hidden and previous not in self.seen_contents)):
             self.required_conflicts.add(previous)
+        if is_unread and previous and name.startswith(("append", "chmod", "rename")):
+            self.unread_contents.add(read_file(self.model / path) or previous)
         self.downloaded_contents.update([previous, *read_tree(self.local).values()])
-        if name in ("read", "create", "append", "map") or name.startswith("save") or (name == "chmod" and previous in self.seen_contents):
+        if name in ("read", "create", "map") or name.startswith("save") or (name in ("append", "chmod") and previous in self.seen_contents):
             self.seen_contents.add(read_file(self.model / path))
         if self.open_path and self.open_path.is_relative_to(path) and name != "read":
             return False
@@ -176,8 +181,10 @@ class Episode:
         expected_tree = read_tree(self.model)
         conflicting = {*copies.values(), *(read_file(self.remote / path) for path in expected_tree)} - set(expected_tree.values())
         check_equal("conflicts with seen versions", len(conflicting & self.seen_contents), 0)
-        check_equal("missing conflicts", len(self.required_conflicts - conflicting), 0)
+        # If an append was not captured before the overwrite, the conflict has the version without it.
+        check_equal("missing conflicts", sum(not any(kept and content.startswith(kept) for kept in conflicting) for content in self.required_conflicts), 0)
         self.required_conflicts.clear()
+        self.unread_contents.clear()
         for path in [conflict["path"] for conflict in self.laptop.call_api("GET", "conflicts")["conflicts"]]:
             if Path(path).is_relative_to(self.name):
                 self.laptop.run_command("resolve", self.laptop.root / path, "--keep", self.laptop.root / path)
