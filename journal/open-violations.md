@@ -34,7 +34,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Harm | Bug | Expected failure |
 |---|---|---|
 | Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py`, in group `race` |
-| Loss | [An overwrite in the mount after an append or a rename](bugs/mount-touch-hides-unread-version.md) | `mount_touch_hides_unread_version.py` |
 | Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
 | Loss | A23: [a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |

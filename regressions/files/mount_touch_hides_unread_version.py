@@ -11,7 +11,14 @@ from mount_harness import mount_folder
 COMMANDS_BY_CASE = {
     "touch": "touch a.txt; echo laptop > a.txt",
     "append": "echo line >> a.txt; echo laptop > a.txt",
+    "captured_append": "echo line >> a.txt; sleep 2; echo line >> a.txt; echo laptop > a.txt",
+    "extension": "truncate -s +1 a.txt; echo laptop > a.txt",
     "rename": "mv a.txt b.txt; echo laptop > b.txt",
+    "new_type": "mv a.txt b.md; echo laptop > b.md",
+    "overwriting_rename": "echo own > b.txt; sleep 2; mv a.txt b.txt; echo laptop > b.txt",
+    "rename_and_delete": "mv a.txt b.txt; rm b.txt; echo laptop > b.txt",
+    "deleted_backup": "mv a.txt a.bak; rm a.bak; echo laptop > a.txt",
+    "later_rename": "touch a.txt; echo laptop > a.txt; mv a.txt b.txt",
 }
 
 

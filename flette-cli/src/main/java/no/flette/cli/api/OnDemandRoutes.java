@@ -38,14 +38,7 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
         "POST files/rename-check",
         this::checkRename,
         "POST files/unseen",
-        request ->
-            awaitResult(
-                request,
-                (files, path) ->
-                    files
-                        .getUnseenVersions()
-                        .markPath(path)
-                        .thenApply(_ -> new ApiMessages.Empty())),
+        this::markUnseen,
         "POST files/seen",
         request ->
             awaitResult(
@@ -63,6 +56,14 @@ record OnDemandRoutes(DeviceApi device, LoopBridge loop) {
     String cursor = request.getParameter("after");
     return awaitResult(
         request, (files, path) -> files.getAbsentEntries().listChildren(path, cursor));
+  }
+
+  private Object markUnseen(ApiRequest request) throws IOException {
+    String diskPath = request.getParameter("path");
+    return awaitResult(
+        request,
+        (files, _) ->
+            files.getUnseenVersions().markPath(diskPath).thenApply(_ -> new ApiMessages.Empty()));
   }
 
   private Object checkRename(ApiRequest request) throws IOException {

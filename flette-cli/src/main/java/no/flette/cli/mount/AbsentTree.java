@@ -106,7 +106,10 @@ final class AbsentTree {
     return new Deadline(CAPTURE_TIMEOUT).pollUntil(() -> !lookUpPath(path).hasRow());
   }
 
-  /** Makes the next save at {@code path} conflict with the version that is installed there. */
+  /**
+   * Makes the next save at {@code path} conflict with the file that is there. Waits for the capture
+   * of that file's rename.
+   */
   void markUnseen(String path) throws IOException {
     sendRequest("POST", "files/unseen", path, "", ApiMessages.Empty.class);
   }

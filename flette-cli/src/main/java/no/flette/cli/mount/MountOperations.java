@@ -161,13 +161,15 @@ final class MountOperations implements FuseOperations {
   public int write(String fusePath, ByteBuffer buffer, long count, long offset, FileInfo info) {
     return runCall(
         fusePath,
-        path -> {
-          if ((info.getFlags() & O_APPEND) != 0) {
-            return appendBytes(buffer, info);
-          }
-          tree.prepareWrite(path, getDescriptor(info), offset);
-          return transferBytes("pwrite", buffer, offset, info);
-        });
+        path ->
+            (info.getFlags() & O_APPEND) != 0
+                ? tree.writeDescriptor(
+                    path, getDescriptor(info), Long.MAX_VALUE, () -> appendBytes(buffer, info))
+                : tree.writeDescriptor(
+                    path,
+                    getDescriptor(info),
+                    offset,
+                    () -> transferBytes("pwrite", buffer, offset, info)));
   }
 
   @Override

@@ -58,6 +58,10 @@ final class OverlayTree {
   /** The kernel reports a close after the application's call has returned. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
+  interface DescriptorCall {
+    int execute() throws IOException;
+  }
+
   private final Path root;
   private final FileStatus rootStatus;
   private final AbsentTree absent;
@@ -193,13 +197,24 @@ final class OverlayTree {
     }
   }
 
-  /** Call before a write at {@code offset}. An append replaces nothing. */
-  void prepareWrite(String path, int descriptor, long offset) throws IOException {
+  /**
+   * Runs {@code write}, which changes no byte before {@code offset}. An append replaces nothing, so
+   * an unread file stays so.
+   */
+  int writeDescriptor(String path, int descriptor, long offset, DescriptorCall write)
+      throws IOException {
     long inode = openFiles.getInode(descriptor);
-    if (unreadFiles.containsInode(inode) && offset < FileStatus.readDescriptor(descriptor).size()) {
+    if (!unreadFiles.containsInode(inode)) {
+      return write.execute();
+    }
+    FileStatus before = FileStatus.readDescriptor(descriptor);
+    if (offset < before.size()) {
       protectUnreadVersion(path);
       unreadFiles.removeInode(inode);
     }
+    int result = write.execute();
+    unreadFiles.followChange(before, FileStatus.readDescriptor(descriptor));
+    return result;
   }
 
   /** A file that no application has read stays so with the new {@code times}. */
@@ -207,10 +222,9 @@ final class OverlayTree {
     Path file = fetchPath(path);
     FileStatus before = findRealStatus(path);
     callLibc("utimensat", AT_FDCWD, file, times, AT_SYMLINK_NOFOLLOW);
-    FileStatus after =
-        before != null && unreadFiles.containsFile(before) ? findRealStatus(path) : null;
-    if (after != null) {
-      unreadFiles.addFile(after);
+    FileStatus after = findRealStatus(path);
+    if (before != null && after != null) {
+      unreadFiles.followChange(before, after);
     }
   }
 
@@ -224,10 +238,14 @@ final class OverlayTree {
   }
 
   void truncateDescriptor(String path, int descriptor, long size) throws IOException {
-    if (size < FileStatus.readDescriptor(descriptor).size()) {
+    FileStatus before = FileStatus.readDescriptor(descriptor);
+    if (size < before.size()) {
       protectUnreadVersion(path);
     }
     callLibc("ftruncate", descriptor, size);
+    if (size >= before.size()) {
+      unreadFiles.followChange(before, FileStatus.readDescriptor(descriptor));
+    }
   }
 
   int closeDescriptor(int descriptor) throws IOException {
@@ -315,10 +333,11 @@ final class OverlayTree {
   /** A save may follow, which could not create its file while the daemon does not answer. */
   private void prepareDelete(String path) throws IOException {
     var _ = absent.lookUpPath(path);
-    protectUnreadVersion(path);
     FileStatus real = findRealStatus(path);
-    if (real != null) {
-      unreadBackups.recordDelete(real.inode());
+    String documentPath = real == null ? null : unreadBackups.recordDelete(real.inode());
+    // A mark of the backup would wait for the capture of its rename, which ends the document's mark.
+    if (documentPath == null || isReal(documentPath) || !absent.lookUpPath(documentPath).hasRow()) {
+      protectUnreadVersion(path);
     }
   }
 

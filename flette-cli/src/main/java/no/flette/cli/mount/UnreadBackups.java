@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import no.flette.core.PathKeys;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unread files that were renamed to backup names, as a save may begin. The document's path is
@@ -41,9 +42,12 @@ final class UnreadBackups {
     }
   }
 
-  /** Keeps the mark for good, since {@code inode} is deleted and its number may be reused. */
-  void recordDelete(long inode) {
-    documentPathsByInode.remove(inode);
+  /**
+   * Keeps the mark for good, since {@code inode} is deleted and its number may be reused. Returns
+   * the document's path, or null if {@code inode} is no such backup.
+   */
+  @Nullable String recordDelete(long inode) {
+    return documentPathsByInode.remove(inode);
   }
 
   private static boolean isBackupOf(String path, String documentPath) {

@@ -30,6 +30,13 @@ final class UnreadFiles {
     }
   }
 
+  /** Keeps a file unread after a change of the mount that has replaced none of its bytes. */
+  synchronized void followChange(FileStatus before, FileStatus after) {
+    if (containsFile(before)) {
+      addFile(after);
+    }
+  }
+
   synchronized void removeInode(long inode) {
     contentsByInode.remove(inode);
   }

@@ -467,7 +467,7 @@ public final class LoadedDocuments implements Closeable {
   public void observeCapture(
       PathTask task, DiskState.Present capture, UnreadVersions.@Nullable Pin stalePin) {
     if (context.filterLoader().getResidentPaths() != null) {
-      new UnseenVersions(context.index()).observeCapture(table, task, capture);
+      new UnseenVersions(context).observeCapture(table, task, capture);
     }
     if (capture.stat().type() != FileStat.Type.FILE) {
       return;

@@ -1,6 +1,11 @@
 package no.flette.device.documents;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.local.OnDemandTable;
 import no.flette.device.index.rows.Entry;
@@ -8,16 +13,54 @@ import no.flette.device.index.rows.LocalFile;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.task.PathTable;
 import no.flette.device.task.PathTask;
+import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
 
 /**
  * Makes the next save at a path concurrent with the installed version. The mount requests that
  * before it lets an application replace a version that none has read.
  */
-public record UnseenVersions(FolderIndex index) {
+public record UnseenVersions(FolderContext context) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration CAPTURE_TIMEOUT = Duration.ofMinutes(1);
 
-  /** Completes when the mark of {@code path} is durable. */
-  public CompletableFuture<Void> markPath(String path) {
+  /**
+   * Completes when the mark of {@code diskPath} is durable. A mark applies to a row, so it waits
+   * for the capture of a rename to that path. Fails if that takes too long.
+   */
+  public CompletableFuture<Void> markPath(String diskPath) {
+    return pollCapture(diskPath, context.getMonotonicNanos());
+  }
+
+  private CompletableFuture<Void> pollCapture(String diskPath, long startNanos) {
+    String path = PathKeys.normalizePath(diskPath);
+    return context
+        .getScheduler()
+        .offloadWork(
+            Lane.INTERACTIVE, () -> Optional.ofNullable(context.getFileSystem().statPath(diskPath)))
+        .thenCompose(stat -> {
+          if (stat.isEmpty() || !awaitsCapture(path, stat.get())) {
+            return storeMark(path);
+          } else if (context.hasElapsed(startNanos, CAPTURE_TIMEOUT)) {
+            return CompletableFuture.failedFuture(
+                new IOException("the rename to '%s' is still being recorded".formatted(path)));
+          }
+          return context
+              .awaitDelay(POLL_INTERVAL)
+              .thenCompose(_ -> pollCapture(diskPath, startNanos));
+        });
+  }
+
+  private boolean awaitsCapture(String path, FileStat stat) {
+    LocalFile row = context.index().getEntry(path).local();
+    return (row == null || row.snapshot().stat().inode() != stat.inode())
+        && context.writeAccess().isGranted()
+        && context.filter().classifyPath(path, false) == PathFilter.Verdict.SYNCED;
+  }
+
+  private CompletableFuture<Void> storeMark(String path) {
+    FolderIndex index = context.index();
     if (index.getEntry(path).getMain() == null) {
       return CompletableFuture.completedFuture(null);
     }
@@ -27,21 +70,43 @@ public record UnseenVersions(FolderIndex index) {
 
   /** Does not wait for a sync, since a mark that returns only causes a conflict. */
   public CompletableFuture<Void> unmarkPath(String path) {
-    var _ = index.getOnDemandTable().takeUnseenPath(path);
+    var _ = context.index().getOnDemandTable().takeUnseenPath(path);
     return CompletableFuture.completedFuture(null);
   }
 
   /** Removes the mark with the row, as after a delete that no save has followed. */
   public void observeRow(Entry before, Entry after) {
-    if (before.local() != null && after.local() == null) {
-      var _ = index.getOnDemandTable().takeUnseenPath(after.path());
+    LocalFile row = before.local();
+    if (row != null
+        && after.local() == null
+        && context.index().getOnDemandTable().takeUnseenPath(after.path())) {
+      // A move stores its two rows in one loop task, in either order.
+      context.getScheduler().execute(() -> followMove(row));
+    }
+  }
+
+  /** Marks the new path of {@code row}, if its file was moved after an uncaptured save. */
+  private void followMove(LocalFile row) {
+    row.listNodes().stream()
+        .flatMap(node -> context.index().listLocalPaths(node).stream())
+        .filter(path -> context.index().getEntry(path).getMain() != null && mayBeSaved(path, row))
+        .forEach(context.index().getOnDemandTable()::putUnseenPath);
+  }
+
+  /** Blocking. */
+  private boolean mayBeSaved(String path, LocalFile row) {
+    try {
+      FileStat stat = context.getFileSystem().statPath(context.index().getDiskPath(path));
+      return stat == null || !row.snapshot().hasSizeAndTimeOf(stat);
+    } catch (IOException _) {
+      return true; // A conflict keeps both versions.
     }
   }
 
   /** Removes the base of the task's row, if {@code capture} is a save at a marked path. */
   public void observeCapture(PathTable table, PathTask task, DiskState.Present capture) {
-    OnDemandTable marks = index.getOnDemandTable();
-    LocalFile installed = index.getEntry(task.path).getMain();
+    OnDemandTable marks = context.index().getOnDemandTable();
+    LocalFile installed = context.index().getEntry(task.path).getMain();
     if (installed != null
         && !installed.snapshot().isSameFile(capture.stat())
         && marks.takeUnseenPath(task.path)

@@ -180,7 +180,7 @@ public final class OnDemandFiles {
   }
 
   public UnseenVersions getUnseenVersions() {
-    return new UnseenVersions(index);
+    return new UnseenVersions(context);
   }
 
   public List<String> listPins() {

@@ -52,9 +52,9 @@ record StableDirectories(FolderContext context, FolderEngine engine) {
             return CompletableFuture.failedFuture(
                 new IOException("a rename of '%s' is still being recorded".formatted(directory)));
           }
-          CompletableFuture<Void> delay = new CompletableFuture<>();
-          context.getScheduler().scheduleTask(POLL_INTERVAL, () -> delay.complete(null));
-          return delay.thenCompose(_ -> pollDirectory(directory, path, read, startNanos));
+          return context
+              .awaitDelay(POLL_INTERVAL)
+              .thenCompose(_ -> pollDirectory(directory, path, read, startNanos));
         });
   }
 

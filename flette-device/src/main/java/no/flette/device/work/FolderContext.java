@@ -73,6 +73,12 @@ public record FolderContext(
     return getMonotonicNanos() - startNanos >= duration.toNanos();
   }
 
+  public CompletableFuture<Void> awaitDelay(Duration delay) {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    getScheduler().scheduleTask(delay, () -> elapsed.complete(null));
+    return elapsed;
+  }
+
   /** Runs {@code onDurable} once the index is on disk. A failure of the index stops the device. */
   public void syncIndex(Lane lane, Runnable onDurable) {
     getScheduler().observeFuture(index.getTransactions().syncStore(lane), _ -> onDurable.run());

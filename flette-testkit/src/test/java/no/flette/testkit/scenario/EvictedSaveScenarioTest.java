@@ -101,6 +101,38 @@ class EvictedSaveScenarioTest extends BaseOnDemandScenarioTest {
     assertConflictEverywhere(PATH, "saved", "loaded");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"d/north.psd", "north.psd", "d/facade.tif"})
+  void markAppliesAfterAnUncapturedRename(String target) throws IOException {
+    beta.getDisk().renamePath(PATH, target);
+    runCommand(files -> files.getUnseenVersions().markPath(target));
+    writeAndSync(beta, target, "saved");
+
+    assertConflictEverywhere(target, "saved", "loaded");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d/facade.psd, north.psd, north.psd", "d, r, r/facade.psd"})
+  void markFollowsTheRenameOfAnUncapturedSave(String source, String target, String path)
+      throws IOException {
+    runCommand(files -> files.getUnseenVersions().markPath(PATH));
+    beta.writeText(PATH, "saved");
+    beta.getDisk().renamePath(source, target);
+    syncAfterDelay();
+
+    assertConflictEverywhere(path, "saved", "loaded");
+  }
+
+  @Test
+  void markEndsWithTheRenameOfAnUnchangedFile() throws IOException {
+    runCommand(files -> files.getUnseenVersions().markPath(PATH));
+    beta.getDisk().renamePath(PATH, "north.psd");
+    syncAfterDelay();
+    writeAndSync(beta, "north.psd", "saved");
+
+    assertEverywhere(Map.of("north.psd", "saved"));
+  }
+
   @Test
   void markOfAnUnseenVersionEndsWithItsDelete() throws IOException {
     runCommand(files -> files.getUnseenVersions().markPath(PATH));
