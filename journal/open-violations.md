@@ -34,7 +34,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Harm | Bug | Expected failure |
 |---|---|---|
 | Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py`, in group `race` |
-| Loss | [A first lock file and the stale save in two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveDuringASecondStop*` |
+| Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
 | Loss | A23: [a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
@@ -48,6 +48,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | V5: a directory has two names during a join | None |
 | Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
 | Wrong | [A user's `chmod` of such a copy is missed](bugs/claim-lifts-read-only-of-new-file.md) | None |
+| Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |
 | Wrong | [A link to a decomposed name](bugs/link-to-decomposed-name-dangles.md) | `link_to_decomposed_name_dangles.py strict` |
 | Wrong, caused | [A crash undoes the mount's delete of an open file](bugs/mount-kill-deletes-rename-target.md) | None |
 | Wrong | U72: a deleted empty directory returns after a lost index | None; seed 99516 on d659c3eb |

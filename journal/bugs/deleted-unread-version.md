@@ -12,8 +12,14 @@ vanished. A plain delete stays a delete. The index has those versions until the 
 **A first lock file during a stop** leaves only its directory's time. So a file that predates the start, in a directory that has changed since the boot, is treated as if it had had one. Its modification time counts too, since a claim sets the change time (`claim_hides_lock_gap_of_stop.py`). Using the boot
 and not the last stop needs no stored time, and covers several restarts. Such a save conflicts only if a lock file is seen before it, and nobody has read the installed version.
 
-**Open.** If that save falls into a second stop, Linux has no evidence of a reload, and none that a lock file ever existed. A conflict would flag every edit during a stop of a file that a
+**If that save falls into a second stop**, Linux at first dropped the protection, because no event shows a reload. It now judges as macOS does: the save conflicts if a lock file
+that precedes it is still there, unless the access time proves a read before the save. Only a save in place keeps that time, so a save by rename conflicts even after a reload.
+
+**Open.** If the lock file is gone again at the second start, nothing shows that one ever existed. A conflict would flag every edit during a stop of a file that a
 colleague has saved since an earlier restart, which the simulator's P2 rejects.
+
+"Save As" over an unread version also writes under a lock file without a read, and so conflicts although no earlier version was open. The access time of the replaced file could exclude only
+a document that nobody has read since its install, and that this device has not saved. It was not used: any other document keeps the conflict, and a wrong exclusion would lose a version.
 
 **Rejected.** Never publishing the delete of an unread version: nearly every such file counts as loaded, so `rm -r` would leave files. The first version ranked the
 returning version above the save, which gave it the name.

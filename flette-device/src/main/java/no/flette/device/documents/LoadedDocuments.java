@@ -692,7 +692,10 @@ public final class LoadedDocuments implements Closeable {
       LocalFile installed = Objects.requireNonNull(findDocumentRow(path));
       watchDocument(context.index().getDiskPath(path));
       boolean isOverwritten = !isOnDisk(path, installed.snapshot().stat());
-      if (assumedLockPaths.contains(path) && (isOverwritten || mayBeReloaded(path, installed))) {
+      if (assumedLockPaths.contains(path)
+          && (isOverwritten
+              ? !mayBeSavedUnreadUnderLock(path, installed)
+              : mayBeReloaded(path, installed))) {
         removeDocument(path);
         return;
       }
@@ -705,14 +708,40 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
+  /**
+   * Returns whether a lock file precedes the save over {@code installed}, and nothing proves a read
+   * in between. Only a save in place keeps the access time. Blocking.
+   */
+  private boolean mayBeSavedUnreadUnderLock(String path, LocalFile installed) {
+    String diskPath = context.index().getDiskPath(path);
+    FileStat indexed = installed.snapshot().stat();
+    try {
+      OpenDocuments documents = createOpenDocuments();
+      Optional<String> lockName = documents.findLockName(diskPath);
+      FileStat saved = context.getFileSystem().statPath(diskPath);
+      if (lockName.isEmpty() || saved == null) {
+        return lockName.isPresent();
+      }
+      return documents.precedesSave(lockName.get(), diskPath, saved)
+          && (isOtherFile(indexed, saved)
+              || !context
+                  .getFileSystem()
+                  .showsReadOfVersion(diskPath, indexed.modifiedNanos(), indexed.modifiedNanos()));
+    } catch (IOException _) {
+      return true; // A conflict keeps both versions.
+    }
+  }
+
   private boolean mayHaveLockFile(String path) {
     try {
-      return new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames())
-          .findLockName(context.index().getDiskPath(path))
-          .isPresent();
+      return createOpenDocuments().findLockName(context.index().getDiskPath(path)).isPresent();
     } catch (IOException _) {
       return true;
     }
+  }
+
+  private OpenDocuments createOpenDocuments() {
+    return new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames());
   }
 
   private boolean isOnDisk(String path, FileStat expected) {

@@ -85,6 +85,12 @@ public final class OpenDocuments {
     return Optional.empty();
   }
 
+  /** A lock file that postdates {@code saved} is that of an application which has opened it. */
+  boolean precedesSave(String lockName, String diskPath, FileStat saved) throws IOException {
+    FileStat lock = fileSystem.statPath(PathKeys.joinPath(PathKeys.getParent(diskPath), lockName));
+    return lock == null || lock.modifiedNanos() <= saved.getLastChangeNanos();
+  }
+
   private boolean hasDescriptor(String diskPath) throws IOException {
     boolean isOpen = fileSystem.isOpenForWriting(diskPath) || fileSystem.isRenameBlocked(diskPath);
     lockNames.getReleases().recordDescriptor(diskPath, isOpen);

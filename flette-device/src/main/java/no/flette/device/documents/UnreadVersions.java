@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.local.UnreadVersionTable;
 import no.flette.device.index.rows.Entry;
@@ -264,16 +263,11 @@ public final class UnreadVersions {
     if (!pin.version().needsLock()) {
       return context.locklessTypes().matchesPath(pin.version().path());
     }
-    Optional<String> lockName =
-        new OpenDocuments(context.getFileSystem(), filter, context.lockNames())
-            .findLockName(pin.diskPath());
+    OpenDocuments documents =
+        new OpenDocuments(context.getFileSystem(), filter, context.lockNames());
+    Optional<String> lockName = documents.findLockName(pin.diskPath());
     if (pin.version().isLockAssumed() && lockName.isPresent()) {
-      // A later lock file is that of an application which has opened the save.
-      FileStat lock =
-          context
-              .getFileSystem()
-              .statPath(PathKeys.joinPath(PathKeys.getParent(pin.diskPath()), lockName.get()));
-      return lock == null || lock.modifiedNanos() <= saved.getLastChangeNanos();
+      return documents.precedesSave(lockName.get(), pin.diskPath(), saved);
     }
     // After a backward step of the wall clock, later saves would seem to precede the start.
     long stopEndMillis =

@@ -248,8 +248,8 @@ public interface FileSystem {
   }
 
   /**
-   * Returns whether access times show the first read after {@link FileHandle#setAttributes}. Only
-   * then is {@link #showsReadOfVersion} implemented.
+   * Returns whether access times show the first read after {@link FileHandle#setAttributes}. Where
+   * there is no {@link ReadMonitor}, only then is {@link #showsReadOfVersion} implemented.
    *
    * @param scratchPath a vacant private path
    */

@@ -331,6 +331,20 @@ final class LinuxFileSystem implements FileSystem {
         || readAccessMillis(path) >= TimeUnit.NANOSECONDS.toMillis(stat.changeNanos());
   }
 
+  /** The access time of an unread file is its birth time. */
+  @Override
+  public boolean showsReadOfVersion(String path, long assignedNanos, long versionNanos)
+      throws IOException {
+    FileStat stat = statPath(path);
+    long birthMillis = TimeUnit.NANOSECONDS.toMillis(readBirthNanos(path));
+    long accessMillis = readAccessMillis(path);
+    return stat != null
+        && birthMillis != 0
+        && accessMillis > birthMillis
+        && (stat.modifiedNanos() == versionNanos
+            || accessMillis < TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos()));
+  }
+
   @Override
   public String getRootPath() {
     return root.getPath();

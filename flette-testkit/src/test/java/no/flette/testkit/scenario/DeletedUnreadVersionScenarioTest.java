@@ -124,19 +124,49 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "save:a.dwl save:a.dwg, unread saved",
+    "save:a.dwl replace:a.dwg, unread saved",
+    "save:a.dwl save:a.dwg read:a.dwg, unread saved",
+    "save:a.dwg wait save:a.dwl read:a.dwg, saved",
+    "replace:a.dwg, saved"
+  })
+  void staleSaveDuringASecondStopIsAConflict(String script, String expectedTexts)
+      throws IOException {
+    for (FileSystemProfile profile : List.of(FileSystemProfile.LINUX, FileSystemProfile.MACOS)) {
+      startCluster(1, SERVER_COUNT, profile);
+      installAfterALockFileInAStop();
+      runActions("stop " + script + " start wait");
+
+      assertThat(gamma.readAllTexts().values())
+          .as("%s", profile)
+          .containsExactlyInAnyOrder(expectedTexts.split(" ", -1));
+    }
+  }
+
   @Test
   @ExpectedFailure(messagePart = "versions after the stale save")
-  void staleSaveDuringASecondStopIsAConflict() throws IOException {
-    writeAndSync(alpha, "a.dwg", "loaded");
-    runActions("stop save:a.dwl read:a.dwg");
-    beta.getDisk().deleteFile("a.dwl");
-    runAction("start");
-    writeAndSync(alpha, "a.dwg", "unread");
-    runActions("stop save:a.dwl save:a.dwg start wait");
+  void staleSaveWhoseLockFilesNoDaemonHasSeenIsAConflict() throws IOException {
+    installAfterALockFileInAStop();
+    assertBothVersions("stop save:a.dwl save:a.dwg unlock start wait");
+  }
 
-    assertThat(gamma.readAllTexts().values())
-        .as("versions after the stale save")
-        .containsExactlyInAnyOrder("unread", "saved");
+  @Test
+  @ExpectedFailure(messagePart = "versions after Save As")
+  void saveAsOverADocumentThatWasNeverOpenReplacesIt() throws IOException {
+    writeAndSync(alpha, "a.dwg", "never loaded");
+    runActions("stop save:other.txt start");
+    writeAndSync(alpha, "a.dwg", "unread");
+    runActions("save:a.dwl save:a.dwg wait");
+
+    assertThat(gamma.readAllTexts()).as("versions after Save As").hasSize(2);
+  }
+
+  private void installAfterALockFileInAStop() throws IOException {
+    writeAndSync(alpha, "a.dwg", "loaded");
+    runActions("stop save:a.dwl read:a.dwg unlock start");
+    writeAndSync(alpha, "a.dwg", "unread");
   }
 
   @Test
@@ -181,6 +211,10 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "a.psd", "loaded");
     runAction("read");
     writeAndSync(alpha, "a.psd", "unread");
+    assertBothVersions(script);
+  }
+
+  private void assertBothVersions(String script) throws IOException {
     runActions(script);
 
     assertThat(gamma.readAllTexts().values())
@@ -205,10 +239,11 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
       }
       case "delete" -> beta.getDisk().deleteFile("a.psd");
       case "rename" -> beta.getDisk().renamePath("a.psd", "b.psd");
-      case "replace" -> {
+      case "replace", "replace:a.dwg" -> {
         beta.writeText("new.tmp", "saved");
-        beta.getDisk().renameReplacing("new.tmp", "b.psd");
+        beta.getDisk().renameReplacing("new.tmp", action.equals("replace") ? "b.psd" : "a.dwg");
       }
+      case "unlock" -> beta.getDisk().deleteFile("a.dwl");
       case "pause", "resume" -> setPaused(beta, action.equals("pause"));
       case "remote-save" -> alpha.writeText("a.psd", "later");
       case "remote-delete" -> alpha.getDisk().deleteFile("a.psd");
