@@ -38,7 +38,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | A23: [a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
-| Leak | [An evicted file loses its local rights in an overwriting rename](bugs/evicted-file-loses-access-in-overwriting-rename.md) | `evicted_file_loses_access_in_overwriting_rename.py` |
 | Wrong, caused | [A bundle that is rewritten in place undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md) | `BundleSaveScenarioTest#saveInPlace*` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
 | Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |

@@ -6,6 +6,8 @@
 
 **Cause.** From reading the code: these renames give the content another node, and `InstallAccess.listSources` looks for the template of a source node only for a directory.
 
-**Fix.** Open.
+**Fix.** It does so for files too. If the file's own template has other rights, it becomes owner-only, as it would without an eviction.
 
-**Test.** `evicted_file_loses_access_in_overwriting_rename.py`.
+**Cost.** From the code: one `stat` per source at an install. A node keeps its sources, so a file whose inherited restriction a user has lifted gets it again after its next eviction.
+
+**Tests.** `EvictedAccessScenarioTest`; `evicted_file_loses_access_in_overwriting_rename.py`.

@@ -17,7 +17,7 @@ import no.flette.platform.fs.NoSpaceException;
 
 /**
  * Passes the local access restrictions of a removed entry to the next one that is installed at its
- * path or for its node, and those of a directory also to one that was made from it. An empty
+ * path or for its node, or that was made from it. An empty
  * private entry, the template, has them meanwhile. Blocking; one instance serves one batch.
  */
 public final class FormerAccess {
@@ -95,7 +95,7 @@ public final class FormerAccess {
   }
 
   /** The nodes come first, since an evicted entry may be renamed before it returns. */
-  private static List<String> listTemplatePaths(String diskPath, LocalFile file) {
+  static List<String> listTemplatePaths(String diskPath, LocalFile file) {
     List<String> paths = new ArrayList<>();
     if (file.copy() == null) {
       file.listNodes().forEach(node -> paths.add(getTemplatePath(node)));

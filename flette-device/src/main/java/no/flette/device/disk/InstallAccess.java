@@ -1,6 +1,7 @@
 package no.flette.device.disk;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,9 +169,7 @@ public final class InstallAccess {
             previous == null ? getShownPermissions(next) : keepRestrictions(next, previous);
         boolean isOwnerOnly =
             stat.permissions().isOwnerOnly()
-                || (previous != null
-                    && fileSystem.hasRestrictedAccess(diskPath)
-                    && !fileSystem.hasEqualAccess(diskPath, source.diskPath()));
+                || hasOtherRestriction(listOwnModels(diskPath, previous, next), source);
         fileSystem.inheritAccess(
             entryPath,
             source.diskPath(),
@@ -181,18 +180,56 @@ public final class InstallAccess {
     return false;
   }
 
-  /** The source of a directory may be removed first, and is then only a template. */
+  private boolean hasOtherRestriction(List<String> modelPaths, Predecessor source)
+      throws IOException {
+    for (String path : modelPaths) {
+      if (fileSystem.statPath(path) != null
+          && fileSystem.hasRestrictedAccess(path)
+          && !fileSystem.hasEqualAccess(path, source.diskPath())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the paths whose rights {@code next} would get if it had no source. */
+  private List<String> listOwnModels(
+      String diskPath, @Nullable LocalFile previous, LocalFile next) {
+    if (previous != null) {
+      return List.of(diskPath);
+    } else if (!next.snapshot().isFile()) {
+      return List.of();
+    }
+    List<String> paths = FormerAccess.listTemplatePaths(diskPath, next);
+    Predecessor predecessor = predecessorsByPath.get(diskPath);
+    if (predecessor != null) {
+      paths.add(predecessor.diskPath());
+    }
+    return paths;
+  }
+
+  /**
+   * A source may be removed or evicted first, and is then only a template. So may a file that moves
+   * to the name of {@code previous}.
+   */
   private List<Predecessor> listSources(
       String diskPath, @Nullable LocalFile previous, LocalFile next) {
     List<Predecessor> sources = sourcesByPath.getOrDefault(diskPath, List.of());
-    if (!next.isDirectory()) {
+    if (next.copy() != null) {
       return sources;
     }
-    List<FileId> appliedNodes = previous == null ? List.of() : streamSourceNodes(previous).toList();
+    List<FileId> nodes = new ArrayList<>(streamSourceNodes(next).toList());
+    if (previous != null) {
+      nodes.removeAll(streamSourceNodes(previous).toList());
+      if (next.snapshot().isFile()) {
+        next.listNodes().stream()
+            .filter(node -> !previous.listNodes().contains(node))
+            .forEach(nodes::add);
+      }
+    }
     return Stream.concat(
             sources.stream(),
-            streamSourceNodes(next)
-                .filter(node -> !appliedNodes.contains(node))
+            nodes.stream()
                 .map(node ->
                     new Predecessor(FormerAccess.getTemplatePath(node), next.withoutVersion())))
         .toList();
