@@ -49,7 +49,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [A user's `chmod` of such a copy is missed](bugs/claim-lifts-read-only-of-new-file.md) | None |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |
 | Wrong | [A link to a decomposed name](bugs/link-to-decomposed-name-dangles.md) | `link_to_decomposed_name_dangles.py strict` |
-| Wrong, caused | [A crash undoes the mount's delete of an open file](bugs/mount-kill-deletes-rename-target.md) | None |
 | Wrong | U72: a deleted empty directory returns after a lost index | None; seed 99516 on d659c3eb |
 | Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | None; seven [seeds](#simulator) |
 | Wrong | A file that replaces a directory and is deleted within 1 s returns | None |

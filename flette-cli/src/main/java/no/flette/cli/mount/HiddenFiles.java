@@ -23,9 +23,10 @@ import no.flette.platform.Errors;
 
 /**
  * The deleted files that are still open. libfuse renames an open file to a hidden name both for its
- * delete and before a rename over it, and the two calls are equal. So the file stays in the working
- * copy until that system call has ended, and a crash inside a rename deletes nothing. It then
- * leaves reversibly, in case the call was only delayed. Thread-safe.
+ * delete and before a rename over it, and the two calls are equal. Unless the {@link
+ * RecentLookups} show a delete, the file stays in the working copy until that system call has
+ * ended, so a crash inside a rename deletes nothing. It leaves reversibly, in case a rename
+ * follows. Thread-safe.
  */
 final class HiddenFiles {
   private static final Pattern HIDDEN_NAME = Pattern.compile("\\.fuse_hidden[0-9a-f]{16}");
@@ -40,6 +41,7 @@ final class HiddenFiles {
 
   private final Path directory;
   private final IntSupplier getCallerId;
+  private final RecentLookups lookups = new RecentLookups();
   private final Map<Integer, Removal> removalsByCallerId = new ConcurrentHashMap<>();
 
   /** The removals whose files are still in the working copy. */
@@ -64,17 +66,27 @@ final class HiddenFiles {
     return HIDDEN_NAME.matcher(PathKeys.getName(path)).matches();
   }
 
-  void hideFile(Path file, long inode, String hiddenPath) throws IOException {
+  void hideFile(String path, Path file, long inode, String hiddenPath) throws IOException {
     createDirectory();
     Removal removal =
         new Removal(file, getHiddenFile(hiddenPath), inode, new Deadline(LOOKUP_TIMEOUT));
     pendingRemovals.add(removal);
     removalsByCallerId.put(getCallerId.getAsInt(), removal);
-    CompletableFuture.delayedExecutor(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .execute(() -> applyRemoval(removal));
+    if (lookups.isDelete(getCallerId.getAsInt(), path)) {
+      applyRemoval(removal);
+    } else {
+      CompletableFuture.delayedExecutor(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> applyRemoval(removal));
+    }
   }
 
-  /** Call for each lookup. One precedes every further system call that names a path. */
+  /** Call for each request of the kernel for the status of {@code path}. */
+  void observeLookup(String path) throws IOException {
+    lookups.addLookup(getCallerId.getAsInt(), path);
+    endSystemCall();
+  }
+
+  /** A lookup precedes every further system call that names a path, and calls this. */
   void endSystemCall() throws IOException {
     Removal own =
         removalsByCallerId.isEmpty() ? null : removalsByCallerId.remove(getCallerId.getAsInt());

@@ -101,7 +101,7 @@ final class OverlayTree {
 
   /** The kernel asks by path for {@code fstat} too, so an open file has precedence. */
   FileStatus getStatus(String path) throws IOException {
-    hiddenFiles.endSystemCall();
+    hiddenFiles.observeLookup(path);
     FileStatus open = openFiles.findStatus(path);
     FileStatus real = HiddenFiles.isHidden(path) ? null : findRealStatus(path);
     if (open != null && (real == null || real.isFile())) {
@@ -323,7 +323,7 @@ final class OverlayTree {
         unreadFiles.addFile(current);
       } else if (real != null) {
         prepareDelete(path);
-        hiddenFiles.hideFile(file, real.inode(), hiddenPath);
+        hiddenFiles.hideFile(path, file, real.inode(), hiddenPath);
       }
     }
     openFiles.followRename(path, hiddenPath);
