@@ -8,9 +8,11 @@
 
 **Fix.** `free` counts no bytes for a file that is retained, on any file system. It then prints the space of all retained files, and how that becomes free.
 
-**Not changed.** Each pin and free still adds a copy on such a drive, and the cache size does not limit those. Nothing proves that another machine has closed a file, so only a user may
-delete it. Installing the retained file again at the next pin would save the space, and was not attempted.
+Each pin and free then still added a copy, and so did the cache. Nothing proves that another machine has closed a file, so only a user may delete it.
+On such a drive a file is therefore not evicted while a retained one of its path has its content, and `free` says so.
 
-**Cost.** Not measured.
+**Rejected.** Installing the retained file again. A staged file is deleted when its install is abandoned, so it would need a hard link, which such drives often lack.
 
-**Tests.** `OnDemandScenarioTest#freeReportsNoSpace*`; the script.
+**Cost.** From the code: a version that is fetched again takes its space twice, and can exceed the cache size, until a user deletes the retained copy.
+
+**Tests.** `OnDemandScenarioTest#freeReportsNoSpace*`, `#secondFreeOnANetworkDrive*`; the script.

@@ -114,6 +114,6 @@ async function freePath(folder, path) {
     `Freed ${formatCount(file_count, "file")}, ${formatBytes(bytes)}.`,
     warning ? ` ${warning}.` : false,
     kept_paths.length > 0 &&
-      ` Kept ${formatCount(kept_paths.length, "open, unsaved or conflicting file")}: ${kept_paths.slice(0, MAX_LISTED_KEPT_COUNT).join(", ")}`,
+      ` Kept ${formatCount(kept_paths.length, warning ? "file" : "open, unsaved or conflicting file")}: ${kept_paths.slice(0, MAX_LISTED_KEPT_COUNT).join(", ")}`,
   );
 }

@@ -158,10 +158,11 @@ final class OnDemandCommands {
           sendRequest(
               "POST", "files/free", resolveFolderPath(path), OnDemandFiles.FreeResult.class);
       List<String> lines = new ArrayList<>();
-      result
-          .keptPaths()
-          .forEach(
-              kept -> lines.add("kept %s: it is open, unsaved or in conflict".formatted(kept)));
+      String reason =
+          result.warning() == null
+              ? "it is open, unsaved or in conflict"
+              : "it is open, unsaved or in conflict, or .flette/ has a copy";
+      result.keptPaths().forEach(kept -> lines.add("kept %s: %s".formatted(kept, reason)));
       lines.add(
           "freed %d files, %s".formatted(result.fileCount(), Sizes.formatBytes(result.bytes())));
       if (result.warning() != null) {

@@ -58,6 +58,16 @@ final class RetainedFileAccess {
     }
   }
 
+  /** Returns whether only a user may delete {@code file}, and none has done so yet. */
+  boolean isPermanent(RetainedFile file) {
+    try {
+      return context.getFileSystem().isNetworkDrive()
+          && context.getFileSystem().statPath(file.privatePath()) != null;
+    } catch (IOException _) {
+      return true; // The poll reports the error.
+    }
+  }
+
   private boolean isInUse(RetainedFile file) throws IOException {
     FileSystem fileSystem = context.getFileSystem();
     String path = file.privatePath();

@@ -11,11 +11,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.disk.Orphans;
 import no.flette.device.filter.PathWarning;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.RetainedFile;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.device.queue.AutomaticBackups;
@@ -136,6 +139,35 @@ public final class RetainedFiles {
     return rows.getUsage().fileCount() > 0
         && context.index().getJournal().listRetainedWithin(path).stream()
             .anyMatch(file -> file.displacedMillis() >= wallMillis);
+  }
+
+  /**
+   * Completes with those of {@code paths} whose removal would retain their content a second time,
+   * on a drive where no retained file is ever deleted.
+   */
+  public CompletableFuture<Set<String>> selectDuplicatePaths(List<String> paths) {
+    List<RetainedFile> copies =
+        rows.getUsage().fileCount() == 0
+            ? List.of()
+            : paths.stream().flatMap(this::streamEqualFiles).toList();
+    return copies.isEmpty()
+        ? CompletableFuture.completedFuture(Set.of())
+        : context.getScheduler().offloadWork(Lane.BULK, () -> selectPermanentPaths(copies));
+  }
+
+  private Stream<RetainedFile> streamEqualFiles(String path) {
+    LocalFile row = context.index().getEntry(path).local();
+    return row == null || row.isDirectory()
+        ? Stream.empty()
+        : context.index().getJournal().listRetainedWithin(path).stream()
+            .filter(file -> file.snapshot().hasContentOf(row.snapshot()));
+  }
+
+  private Set<String> selectPermanentPaths(List<RetainedFile> files) {
+    return files.stream()
+        .filter(access::isPermanent)
+        .map(RetainedFile::path)
+        .collect(Collectors.toSet());
   }
 
   /** Completes with a message that states the space of all files, and how it becomes free. */

@@ -59,6 +59,15 @@ final class Evictions {
       return CompletableFuture.completedFuture(null);
     }
     List<String> batch = paths.subList(0, Math.min(BATCH_SIZE, paths.size()));
+    return engine
+        .getRetainedFiles()
+        .selectDuplicatePaths(batch)
+        .thenCompose(duplicates ->
+            evictBatch(batch, isUnused.and(path -> !duplicates.contains(path))))
+        .thenCompose(_ -> evictPaths(paths.subList(batch.size(), paths.size()), isUnused));
+  }
+
+  private CompletableFuture<Void> evictBatch(List<String> batch, Predicate<String> isUnused) {
     return flushEvents
         .get()
         .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.LISTING))
@@ -68,8 +77,7 @@ final class Evictions {
           CompletableFuture<Void> done = new CompletableFuture<>();
           pollBatch(started, done);
           return done;
-        })
-        .thenCompose(_ -> evictPaths(paths.subList(batch.size(), paths.size()), isUnused));
+        });
   }
 
   /** Reports that {@code path} has lost the row {@code file}. */

@@ -53,10 +53,11 @@ public final class OnDemandFiles {
       long fileCount, long bytes, long missingCount, long missingBytes, long excludedCount) {}
 
   /**
-   * What {@link #freePath} has removed, and the files that are open, unsaved or in conflict.
+   * What {@link #freePath} has removed, and the files that are open, unsaved, in conflict or
+   * retained already.
    *
    * @param bytes the space that has become free, which excludes the {@link RetainedFiles}
-   * @param warning null unless a removed file is retained
+   * @param warning null unless one of the files is retained
    */
   public record FreeResult(
       long fileCount, long bytes, List<String> keptPaths, @Nullable String warning) {
@@ -340,11 +341,21 @@ public final class OnDemandFiles {
             .keySet()
             .removeIf(file -> retainedFiles.hasFileDisplacedSince(file, startMillis));
     long bytes = sizesByPath.values().stream().mapToLong(Long::longValue).sum();
-    return hasRetainedFile
-        ? retainedFiles
-            .describeUsage()
-            .thenApply(warning -> new FreeResult(fileCount, bytes, keptPaths, warning))
-        : CompletableFuture.completedFuture(new FreeResult(fileCount, bytes, keptPaths));
+    return retainedFiles
+        .selectDuplicatePaths(keptPaths)
+        .thenCompose(duplicates -> {
+          if (!hasRetainedFile && duplicates.isEmpty()) {
+            return CompletableFuture.completedFuture(new FreeResult(fileCount, bytes, keptPaths));
+          }
+          String prefix =
+              duplicates.isEmpty()
+                  ? ""
+                  : "%d file(s) stay until their earlier copies in .flette/ are deleted; "
+                      .formatted(duplicates.size());
+          return retainedFiles
+              .describeUsage()
+              .thenApply(usage -> new FreeResult(fileCount, bytes, keptPaths, prefix + usage));
+        });
   }
 
   private CompletableFuture<Void> evictDeepestFirst(

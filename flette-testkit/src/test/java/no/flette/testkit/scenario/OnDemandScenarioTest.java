@@ -181,6 +181,28 @@ class OnDemandScenarioTest extends BaseOnDemandScenarioTest {
   }
 
   @Test
+  void secondFreeOnANetworkDriveRetainsNoFurtherCopy() throws IOException {
+    beta.getDisk().shareOverNetwork();
+    fetchPath("d/a.dwg");
+    runCommand(files -> files.freePath("d/a.dwg"));
+    fetchPath("d/a.dwg");
+
+    OnDemandFiles.FreeResult result = runCommand(files -> files.freePath("d/a.dwg"));
+
+    assertThat(listRetainedPaths()).hasSize(1);
+    assertThat(result.keptPaths()).containsExactly("d/a.dwg");
+    assertThat(result.warning()).contains("1 file(s) stay", "delete .flette/files/");
+    beta.getDisk().deleteFile(listRetainedPaths().getFirst());
+    assertThat(runCommand(files -> files.freePath("d/a.dwg")).fileCount()).isOne();
+  }
+
+  private List<String> listRetainedPaths() {
+    return beta.getDisk().listRecursively().keySet().stream()
+        .filter(path -> path.endsWith(".old"))
+        .toList();
+  }
+
+  @Test
   void freeKeepsOpenAndUnacknowledgedFiles() throws IOException {
     runCommand(files -> files.pinPath(""));
     syncAfterDelay();
