@@ -46,7 +46,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
 | Wrong | V5: a directory has two names during a join | None |
 | Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
-| Wrong | [A user's `chmod` of such a copy is missed](bugs/claim-lifts-read-only-of-new-file.md) | None |
+| Wrong | [A user's `chmod` of a copy that has the original's time is missed](bugs/claim-lifts-read-only-of-new-file.md) | `claim_lifts_chmod_of_copy.py --kept-time` |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |
 | Wrong | [A link to a decomposed name](bugs/link-to-decomposed-name-dangles.md) | `link_to_decomposed_name_dangles.py strict` |
 | Wrong | U72: a deleted empty directory returns after a lost index | None; seed 99516 on d659c3eb |

@@ -13,5 +13,7 @@ That also covers `rsync`. The first version judged the captured metadata, and on
 **Cost.** See [the earlier bug](claim-lifts-read-only-of-new-file.md).
 
 **Open.** A tool that sets the mode last, in place, and keeps no time makes the same system calls as a user's `chmod`. Its copy stays read-only: `--late-mode`.
+The other half of that pair is `later_tick.dwg` in `claim_lifts_chmod_of_copy.py`, and the stricter mode wins. Marking the claim's mode with the sticky bit, which such a tool copies and `chmod 444` clears,
+was rejected: macOS refuses it for files, Windows has none, and `chmod a-w` keeps it.
 
 **Tests.** The script, and `claim_lifts_read_only_of_new_file.py` with and without `rsync`.

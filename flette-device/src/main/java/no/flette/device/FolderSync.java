@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import no.flette.core.DotSet;
 import no.flette.device.checkpoint.HiddenNodeCollector;
+import no.flette.device.claims.AttributeEvents;
 import no.flette.device.claims.ClaimProtection;
 import no.flette.device.claims.FolderClaims;
 import no.flette.device.claims.ProtectedContents;
@@ -67,11 +68,14 @@ final class FolderSync implements Closeable {
     this.scans = new ScanQueue(context);
     this.uncoveredPaths = new UncoveredPaths(context, scans, search, previousRecords);
     this.engine = new FolderEngine(context, scans, rebuildState, uploadSlots, downloadSlots);
-    this.monitor = new ChangeMonitor(context, engine, scans);
+    AttributeEvents attributeEvents = new AttributeEvents(protectedContents);
+    this.monitor = new ChangeMonitor(context, engine, scans, attributeEvents::observeEvent);
     this.receiver = new LogReceiver(context, engine, rebuildState);
     DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery(search);
     this.claims = new FolderClaims(context, engine, monitor::flushWatcher);
-    this.protection = new ClaimProtection(context, claims, protectedContents);
+    this.protection = 
+        new ClaimProtection(
+            context, claims, protectedContents, attributeEvents, monitor::flushWatcher);
     this.statusReporter =
         new FolderStatusReporter(
             context,

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import no.flette.core.Change;
 import no.flette.core.PathKeys;
@@ -46,6 +47,8 @@ public final class ClaimProtection {
   private final FolderClaims claims;
   private final ProtectedFiles protectedFiles;
   private final ProtectedContents contents;
+  private final AttributeEvents attributeEvents;
+  private final Supplier<CompletableFuture<Void>> flushEvents;
   private CompletableFuture<Void> lastUpdate = CompletableFuture.completedFuture(null);
   private boolean hasClaims;
   private boolean hasFailed;
@@ -53,7 +56,15 @@ public final class ClaimProtection {
   private boolean isPollScheduled;
   private boolean isStopped;
 
-  public ClaimProtection(FolderContext context, FolderClaims claims, ProtectedContents contents) {
+  /** {@code flushEvents} completes when {@code attributeEvents} has all earlier events. */
+  public ClaimProtection(
+      FolderContext context,
+      FolderClaims claims,
+      ProtectedContents contents,
+      AttributeEvents attributeEvents,
+      Supplier<CompletableFuture<Void>> flushEvents) {
+    this.attributeEvents = attributeEvents;
+    this.flushEvents = flushEvents;
     this.contents = contents;
     this.context = context;
     this.index = context.index();
@@ -121,14 +132,18 @@ public final class ClaimProtection {
           .getScheduler()
           .observeFuture(
               Futures.ignoreIoFailure(
-                  Workers.runAction(
-                      context.getScheduler(),
-                      Lane.INTERACTIVE,
-                      () -> {
-                        if (tryUnprotectCopy(diskPath, copy.snapshot(), originals)) {
-                          pendingCopies.remove(key);
-                        }
-                      })),
+                  flushEvents
+                      .get()
+                      .thenApply(_ -> attributeEvents.getEvidence(diskPath))
+                      .thenCompose(events ->
+                          Workers.runAction(
+                              context.getScheduler(),
+                              Lane.INTERACTIVE,
+                              () -> {
+                                if (tryUnprotectCopy(diskPath, copy.snapshot(), originals, events)) {
+                                  pendingCopies.remove(key);
+                                }
+                              }))),
               _ -> {});
     }
   }
@@ -138,14 +153,18 @@ public final class ClaimProtection {
    * {@code diskPath} no longer has the captured file. Blocking.
    */
   private boolean tryUnprotectCopy(
-      String diskPath, Snapshot captured, List<ProtectedFile> originals) throws IOException {
+      String diskPath,
+      Snapshot captured,
+      List<ProtectedFile> originals,
+      AttributeEvents.Evidence events)
+      throws IOException {
     FileStat directory = context.getFileSystem().statPath(PathKeys.getParent(diskPath));
     FileStat current = context.getFileSystem().statPath(diskPath);
     if (directory == null || current == null || !captured.hasSizeAndTimeOf(current)) {
       return false;
     }
     for (ProtectedFile original : originals) {
-      if (original.mayBeOriginalOf(current, directory)) {
+      if (original.mayBeOriginalOf(current, directory, events)) {
         context.getFileSystem().setOwnerWritable(diskPath, true);
       }
     }

@@ -24,12 +24,21 @@ public final class ProtectedContents {
      * Returns whether {@code copy}, which has equal bytes, may have got its mode from this file.
      * Unless it has this file's time, two facts exclude that: no process has read this file, or
      * {@code copy} had a {@code chmod} after its last write. A rename also sets the change time,
-     * but together with the modification time of {@code copyDirectory}. Blocking.
+     * but together with the modification time of {@code copyDirectory}. If that has changed again,
+     * only {@code events} exclude a {@code chmod}. Blocking.
      */
-    boolean mayBeOriginalOf(FileStat copy, FileStat copyDirectory) throws IOException {
+    boolean mayBeOriginalOf(FileStat copy, FileStat copyDirectory, AttributeEvents.Evidence events)
+        throws IOException {
       long truncatedNanos = snapshot.stat().modifiedNanos() - copy.modifiedNanos();
       boolean hasLaterChmod =
-          copy.changeNanos() > Math.max(copy.modifiedNanos(), copyDirectory.modifiedNanos());
+          switch (events) {
+            case LATER_CHANGE -> true;
+            case NO_LATER_CHANGE ->
+                copy.changeNanos() > Math.max(copy.modifiedNanos(), copyDirectory.modifiedNanos());
+            case NONE ->
+                copy.changeNanos() > copy.modifiedNanos()
+                    && copy.changeNanos() != copyDirectory.modifiedNanos();
+          };
       return (truncatedNanos >= 0 && truncatedNanos < TIME_TRUNCATION_NANOS)
           || (!hasLaterChmod && fileSystem.mayBeReadSinceChange(diskPath));
     }
@@ -61,6 +70,10 @@ public final class ProtectedContents {
       ProtectedFile previous = previousByInode.getOrDefault(file.getInode(), file);
       known.put(path, previous.isSameFile(file) ? previous : file);
     });
+  }
+
+  boolean isEmpty() {
+    return filesByPathByFolder.values().stream().allMatch(Map::isEmpty);
   }
 
   List<ProtectedFile> listWithHash(Hash hash) {

@@ -1,5 +1,7 @@
 package no.flette.device.scan;
 
+import static no.flette.core.SmallLists.filterList;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
@@ -56,8 +59,9 @@ public final class ChangeMonitor implements Closeable {
   private long fullScanUptimeMillis;
   private @Nullable Long overflowLogNanos;
 
-  /** Starts watching. The first scan is up to the caller. */
-  public ChangeMonitor(FolderContext context, FolderEngine engine, ScanQueue scans)
+  /** Starts watching, and passes each event to {@code observer}. The caller starts the first scan. */
+  public ChangeMonitor(
+      FolderContext context, FolderEngine engine, ScanQueue scans, Consumer<Watcher.Event> observer)
       throws IOException {
     this.context = context;
     this.engine = engine;
@@ -71,8 +75,11 @@ public final class ChangeMonitor implements Closeable {
             .createWatcher(
                 context.getScheduler(),
                 events -> {
-                  engine.reportEvents(events);
-                  events.forEach(this::handleEvent);
+                  events.forEach(observer);
+                  List<Watcher.Event> changes =
+                      filterList(events, event -> event.kind() != Watcher.Kind.ATTRIBUTES);
+                  engine.reportEvents(changes);
+                  changes.forEach(this::handleEvent);
                 });
     this.hardLinks = new HardLinkPoller(context, scans);
     this.mappings = new MappingPoller(context, scans);

@@ -182,6 +182,8 @@ final class InotifyWatcher implements Watcher {
       }
       if ((mask & IN_CLOSE_WRITE) != 0) {
         events.add(new Event(Kind.CLOSED, path));
+      } else if ((mask & (IN_ATTRIB | IN_ISDIR)) == IN_ATTRIB) {
+        events.add(new Event(Kind.ATTRIBUTES, path));
       }
       events.add(new Event(classifyEvent(mask, path), path));
       if ((mask & IN_ISDIR) != 0 && (mask & IN_MOVED_TO) != 0) {
