@@ -48,7 +48,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
 | Wrong | [A user's `chmod` of a copy that has the original's time is missed](bugs/claim-lifts-read-only-of-new-file.md) | `claim_lifts_chmod_of_copy.py --kept-time` |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |
-| Wrong | [A link to a decomposed name](bugs/link-to-decomposed-name-dangles.md) | `link_to_decomposed_name_dangles.py strict` |
 | Wrong | U72: a deleted empty directory returns after a lost index | None; seed 99516 on d659c3eb |
 | Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | None; seven [seeds](#simulator) |
 | Wrong | A file that replaces a directory and is deleted within 1 s returns | None |

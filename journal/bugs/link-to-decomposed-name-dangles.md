@@ -7,9 +7,11 @@ status` had no warning.
 
 **Cause:** Names are installed in NFC, but a link's target is copied byte for byte.
 
-**Fix.** Open. `flette status` now names the link.
+**Fix.** An install, an output and the mount spell each name of a target in the folder as the disk does. The local hash of a relative target ignores its normalization,
+so no device publishes that spelling as an edit. The hash in an older row is converted when it is read. The log keeps the writer's bytes.
 
-**Considered, not built.** Composing the target when it is read changes the hash of links that earlier releases have published: each device would then publish an edit that no user made.
-Composing it at the install has the same effect. Either way, a colleague's link would dangle on the device that has the decomposed name. A fix needs a local spelling of each link, as rows have for names.
+**Rejected.** Composing the target only when it is read, or only at the install: each device would publish an edit of the links that earlier releases have published.
 
-**Tests:** `regressions/files/link_to_decomposed_name_dangles.py`, and with `strict` the expected failure.
+**Cost.** From the code: a change of only a relative target's normalization is not synced, as for names. A link that an earlier release has installed stays as it is, and `flette status` names it if it dangles.
+
+**Tests:** `NameScenarioTest#linkSpellsItsTarget*`; `link_to_decomposed_name_dangles.py strict`.

@@ -83,12 +83,14 @@ public record WarningFinder(FileSystem fileSystem, PathFilter filter) {
 
   private @Nullable String describeLink(String path) throws IOException {
     String target = fileSystem.readSymlink(path);
-    if (LinkTargets.resolveTarget(path, target).isEmpty()) {
+    Optional<String> targetPath = LinkTargets.resolveDiskTarget(path, target);
+    if (targetPath.isEmpty()) {
       return "only the symbolic link is synced, not the files at its target '" + target + "'";
     }
     return PathKeys.normalizePath(target).equals(target)
+            || fileSystem.statPath(targetPath.get()) != null
         ? null
-        : "the link's target '%s' is in decomposed Unicode, but other devices get composed names; rename the target and link it again in composed form"
+        : "the link's target '%s' is in decomposed Unicode, and no entry on this device has that spelling; create the link again here"
             .formatted(target);
   }
 

@@ -17,6 +17,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.disk.OpenFiles;
+import no.flette.device.filter.LinkTargets;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.work.BatchQueue;
 import no.flette.grid.Priority;
@@ -117,7 +118,8 @@ final class OutputDestination implements Destination {
     String directory = PathKeys.getParent(step.path());
     changedDirectories.add(directory);
     if (step.version().item() instanceof Item.Symlink(String target)) {
-      return createName(lane, () -> fileSystem.createSymlink(step.path(), target))
+      String spelled = LinkTargets.spellTarget(step.path(), target, path -> path);
+      return createName(lane, () -> fileSystem.createSymlink(step.path(), spelled))
           .thenApply(_ -> true);
     }
     // The extension is ignored by default, in case the output is in a synced folder.

@@ -18,6 +18,7 @@ import no.flette.core.Projection;
 import no.flette.core.Sibling;
 import no.flette.core.Version;
 import no.flette.device.claims.ClaimProtection;
+import no.flette.device.filter.LinkTargets;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
@@ -221,19 +222,21 @@ public final class AbsentEntries {
     return new AbsentEntry(path, true, null, 0, 0, permissions);
   }
 
-  private static AbsentEntry describeVersion(String path, Version version) {
+  private AbsentEntry describeVersion(String path, Version version) {
     return switch (version.item()) {
       case Item.File file ->
           new AbsentEntry(
               path, false, null, file.getFileSize(), file.modifiedNanos(), file.permissions());
-      case Item.Symlink link ->
-          new AbsentEntry(
-              path,
-              false,
-              link.target(),
-              link.target().getBytes(StandardCharsets.UTF_8).length,
-              TimeUnit.MILLISECONDS.toNanos(version.timeMillis()),
-              Permissions.DEFAULT);
+      case Item.Symlink link -> {
+        String target = LinkTargets.spellTarget(path, link.target(), index::getDiskPath);
+        yield new AbsentEntry(
+            path,
+            false,
+            target,
+            target.getBytes(StandardCharsets.UTF_8).length,
+            TimeUnit.MILLISECONDS.toNanos(version.timeMillis()),
+            Permissions.DEFAULT);
+      }
       case Item.Directory directory -> describeDirectory(path, directory.permissions());
     };
   }

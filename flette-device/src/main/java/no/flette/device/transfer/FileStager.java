@@ -39,9 +39,17 @@ public final class FileStager {
   /** A local file that probably has some or all of the content. It is verified before use. */
   public record LocalSource(String diskPath, Version version) {}
 
-  /** A file, directory or symbolic link to build for the index path {@code path}. */
+  /**
+   * A file, directory or symbolic link to build for the index path {@code path}.
+   *
+   * @param linkTarget as this device spells it; null unless {@code version} is a link
+   */
   public record Request(
-      String path, Version version, @Nullable LocalSource source, boolean isDirectoryLink) {
+      String path,
+      Version version,
+      @Nullable LocalSource source,
+      @Nullable String linkTarget,
+      boolean isDirectoryLink) {
     /** Looks up a link's target in {@code index}, because it may not be installed yet. */
     public static Request ofVersion(
         FolderIndex index, String path, Version version, @Nullable LocalSource source) {
@@ -52,7 +60,11 @@ public final class FileStager {
                   .map(index::getEntry)
                   .filter(entry -> entry.childCount() > 0 || entry.hasLiveDirectory())
                   .isPresent();
-      return new Request(path, version, source, isDirectoryLink);
+      String linkTarget =
+          version.item() instanceof Item.Symlink(String target)
+              ? LinkTargets.spellTarget(path, target, index::getDiskPath)
+              : null;
+      return new Request(path, version, source, linkTarget, isDirectoryLink);
     }
 
     long getSize() {
@@ -249,9 +261,10 @@ public final class FileStager {
   }
 
   private void stageLocally(Slot slot) throws IOException {
-    if (slot.getItem() instanceof Item.Symlink symlink) {
+    String linkTarget = slot.request.linkTarget();
+    if (linkTarget != null) {
       fileSystem.stageSymlink(
-          slot.path, symlink.target(), slot.request.path(), slot.request.isDirectoryLink());
+          slot.path, linkTarget, slot.request.path(), slot.request.isDirectoryLink());
       FileStat stat = fileSystem.statPath(slot.path);
       if (stat == null) {
         throw new NoSuchFileException(slot.path);

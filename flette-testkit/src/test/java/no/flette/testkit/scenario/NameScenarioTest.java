@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
+import no.flette.device.filter.PathWarning;
 import no.flette.device.work.BlockedPath;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook.Operation;
@@ -108,6 +110,31 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().createSymlink("link", "target");
     assertEverywhere(Map.of("target/file", "content"));
     assertThat(beta.getDisk().readSymlink("link")).isEqualTo("target");
+  }
+
+  @Test
+  void linkSpellsItsTargetAsEachDeviceDoes() throws IOException {
+    writeAndSync(alpha, DECOMPOSED + "/file", "content");
+    alpha.getDisk().createSymlink("first", "./" + DECOMPOSED + "/file");
+    alpha.getDisk().createSymlink("outside", "../" + DECOMPOSED);
+    beta.getDisk().createSymlink(COMPOSED + "/second", "../" + COMPOSED + "/");
+    syncAfterDelay();
+    FileStat installed = beta.getDisk().statPath("first");
+    beta.getNode().crashNode();
+    beta.wipeIndexAndJournal();
+    beta.startProcess();
+    syncAfterDelay();
+
+    assertThat(beta.getDisk().readSymlink("first")).isEqualTo("./" + COMPOSED + "/file");
+    assertThat(beta.getDisk().statPath("first")).isEqualTo(installed);
+    assertThat(beta.getDisk().readSymlink("outside")).isEqualTo("../" + DECOMPOSED);
+    assertThat(alpha.getDisk().readSymlink("first")).isEqualTo("./" + DECOMPOSED + "/file");
+    assertThat(alpha.getDisk().readSymlink(DECOMPOSED + "/second"))
+        .isEqualTo("../" + DECOMPOSED + "/");
+    assertThat(alpha.listEntries()).hasSize(5);
+    assertThat(alpha.getFolderStatus().warnings())
+        .extracting(PathWarning::path)
+        .containsExactly("outside");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package no.flette.device.index.rows;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import no.flette.core.Content;
@@ -179,8 +180,17 @@ public final class LocalFileRows {
             (flags & HAS_GENERATION) != 0 ? row.readInt() : 0);
     return new Snapshot(
         stat,
-        (flags & HAS_HASH) != 0 ? row.readHash() : file.content().hash(),
+        (flags & HAS_HASH) != 0 ? convertHash(row.readHash(), version) : file.content().hash(),
         (flags & IS_RACY) != 0);
+  }
+
+  /** Earlier releases have hashed the target of a link without normalizing it. */
+  private static Hash convertHash(Hash stored, @Nullable Version version) {
+    return version != null
+            && version.item() instanceof Item.Symlink(String target)
+            && stored.equals(Hash.computeHash(target.getBytes(StandardCharsets.UTF_8)))
+        ? Snapshot.hashSymlink(target)
+        : stored;
   }
 
   private static Item.File getFile(@Nullable Version version) {

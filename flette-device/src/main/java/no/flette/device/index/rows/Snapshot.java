@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.platform.fs.FileStat;
@@ -59,8 +60,10 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
     };
   }
 
+  /** Each device spells a relative {@code target} as it spells the names in it. */
   public static Hash hashSymlink(String target) {
-    return Hash.computeHash(target.getBytes(StandardCharsets.UTF_8));
+    String key = target.startsWith("/") ? target : PathKeys.normalizePath(target);
+    return Hash.computeHash(key.getBytes(StandardCharsets.UTF_8));
   }
 
   public static FileStat.Type getType(Item item) {
