@@ -2,7 +2,8 @@
 
 Promise: CO4, CO18.
 
-Argument: optionally `--control`, with which the backup is the first in its directory.
+Argument: optionally `--control`, with which the backup is the first in its directory, or `--immediate`, with which the laptop saves
+version 1 itself, and the mirror has it within 100 ms.
 
 Steps: `rsync -a` mirrors the laptop's working copy to a second disk. Its next run reads version 1 of `plan.txt`, then the
 desktop's version 2 arrives, and then it reads `.flette`. The laptop loses its working copy and its index, and its daemon
@@ -27,7 +28,11 @@ def start_on_mirror(cluster, laptop, desktop):
     time.sleep(3)
     if not IS_CONTROL:
         run_rsync(laptop.root, mirror)
-    write_file(desktop.root / "plan.txt", b"version 1")
+    if "--immediate" in sys.argv:
+        write_file(laptop.root / "plan.txt", b"version 1")
+        shutil.copy2(laptop.root / "plan.txt", mirror)
+    else:
+        write_file(desktop.root / "plan.txt", b"version 1")
     cluster.wait_for_sync()
     run_rsync(laptop.root, mirror, "--exclude=/.flette")
     write_file(desktop.root / "plan.txt", b"version 2, longer")
