@@ -74,7 +74,6 @@ Leads, which are not confirmed:
 - The soak profiles `office` (seed 7103), `renames` (7102) and `harsh` (7101) ran on overloaded cores and lost no acknowledged version. The history lacked 14 saves that were overwritten 4 to 18 s later.
 - A rename while a folder is archived or unshared is published as a copy.
 - The page's "Publish withheld files" also publishes paths that it does not list.
-- A mirror that copies a file within 100 ms of its save [may still pass for a save](bugs/mirror-reverts-newer-version.md).
 - A restart during the merge of a forgotten checkpoint has no test.
 - `ForgottenOperations` drops evidence beyond 200,000 paths.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.

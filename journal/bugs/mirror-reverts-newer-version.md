@@ -8,6 +8,8 @@
 
 **Fix.** 5a9d86ef also requires that the change time of the file is within 100 ms of its modification time.
 
+A mirror that copied a file within those 100 ms still reverted it. A file with the content and the modification time of a version is now that version, and no new save.
+
 **Cost.** Not measured.
 
-**Test.** `mirror_reverts_newer_version.py`.
+**Test.** `mirror_reverts_newer_version.py`, also with `--immediate`.

@@ -27,6 +27,7 @@ import no.flette.device.index.rows.StoredNode;
 import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.RootTraits;
 import no.flette.device.recovery.ShownVersion;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the version that an unmatched file shows. Only reads the index. */
@@ -336,7 +337,10 @@ public final class FileMatcher {
 
   /** Returns whether such a save only equals a {@code version} that the copy had replaced. */
   private boolean repeatsFormerContent(Entry entry, LocalFile file, Version version) {
+    FileStat stat = file.snapshot().stat();
     return postdatesCopy(file)
+        // A mirror can copy a version as soon as a save would write it, but keeps its time.
+        && !Snapshot.ofItem(version.item()).withPermissions(stat.permissions()).hasAttributesOf(stat)
         && !CopyNames.hasMarker(PathKeys.getName(entry.path()))
         && !isLive(entry, version.dot())
         && records.getKnowledge().containsDot(version.dot())
