@@ -52,7 +52,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | None; seven [seeds](#simulator) |
 | Wrong | A file that replaces a directory and is deleted within 1 s returns | None |
 | Wrong | Without inode numbers, a renamed and emptied directory is taken for another | None |
-| Wrong | U36: a conflict with the replaced version after a power loss | None |
+| Wrong | U36: a conflict with the replaced version after a power loss | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` has that symptom; the run's own cause is not traced |
 | Wrong | U29: a rename keeps the version before an uncaptured save | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
 | Wrong | U32, U33, U35: a file is missing or has an earlier name while a rename races | None |
 | Wrong | A device that is catching up shows an overwritten version after racing renames | None |
@@ -61,7 +61,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [A restored home keeps a replaced file owner-only](bugs/recoveries-in-sequence.md), probably for the same reason | None: seed 1068 of `RecoveryPropertyScenarioTest` |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Wrong | A backup from within 1 s of a directory's rename reverts a later rename | None |
-| Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | None |
+| Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
 | Wrong | [`--remove-new` leaves a selection, and an exchanged file's pin, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAnExchangedFile` |
 | Wrong, perhaps caused | After a restored disk image with a large queued import, 3 deleted files returned and 3 conflict copies appeared, in one loaded run on 09fd2354. Not traced. | `disk_image_repeats_large_import.py`, still in the group `long` |
 | Hang | U31: a busy device is minutes behind | None |

@@ -10,6 +10,6 @@
 
 **Cost.** One more step.
 
-**Open.** The former steps still publish the mode.
+**Open.** The former steps still publish the mode: without `.flette`, the file equals one that its user has made read-only, and the stricter mode wins.
 
-**Tests.** `load/new_grid_publishes_claim_mode.py`, which follows the new steps.
+**Tests.** `load/new_grid_publishes_claim_mode.py`, which follows the new steps, and with `--without-leave` the expected failure.

@@ -1,13 +1,13 @@
 """The "Lost grid" procedure must not publish the read-only mode that a colleague's claim has set.
 
-Usage: new_grid_publishes_claim_mode.py [--control]
+Usage: new_grid_publishes_claim_mode.py [--control | --without-leave]
 
 Promise: a claim's mode changes are never published, and the file is writable once the claim ends (docs/claims.md).
 Steps: d001 claims plan.dwg, so d000 has it with mode 0444. All servers are lost. As docs/recovery.md says, both devices leave the folder, stop and move
 `.flette` out of their working copies. They join a new grid at the same directories, d000 first.
 Expected: plan.dwg is writable on both devices, since the new grid has no claim.
 Got: mode 0444 on both, also on the device of the user who was editing it.
-Control: d001 releases the claim before the loss.
+Control: d001 releases the claim before the loss. With --without-leave, the devices omit the step that leaves the folder.
 """
 import os, shutil, signal, stat, sys, tempfile
 from harness import Cluster, exit_with_result, run_command, start_nodes, wait_until
@@ -33,7 +33,8 @@ with tempfile.TemporaryDirectory() as working_copy_directory:
         for server in cluster.servers:
             server.stop_daemon()
         for device in cluster.devices:
-            run_command("folder", "leave", "a", "--force", "--home", device.home).check_returncode()
+            if "--without-leave" not in sys.argv[1:]:
+                run_command("folder", "leave", "a", "--force", "--home", device.home).check_returncode()
             device.stop_daemon(signal.SIGTERM)
             shutil.move(f"{device.root}/.flette", f"{working_copy_directory}/{device.name}.flette")
             os.rename(device.root, f"{working_copy_directory}/{device.name}")

@@ -163,6 +163,32 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     assertThat(gamma.readAllTexts()).as("versions after Save As").hasSize(2);
   }
 
+  /** The power loss takes the event of the reload, and the save has removed its access time. */
+  @Test
+  @ExpectedFailure(messagePart = "versions after the power loss")
+  void saveAfterAReloadJustBeforeAPowerLossReplacesTheReadVersion() throws IOException {
+    writeAndSync(alpha, "a.psd", "loaded");
+    runAction("read");
+    writeAndSync(alpha, "a.psd", "reloaded");
+    runFor(10);
+    readFirstByte("a.psd");
+    beta.writeText("new.tmp", "saved");
+    beta.getDisk().renameReplacing("new.tmp", "a.psd");
+    beta.getDisk().syncAll();
+    beta.getNode().losePower();
+    runActions("start wait");
+
+    assertThat(gamma.readAllTexts().values())
+        .as("versions after the power loss")
+        .containsExactly("saved");
+  }
+
+  private void readFirstByte(String path) throws IOException {
+    try (FileHandle file = beta.getDisk().openFile(path, FileSystem.OpenMode.READ)) {
+      file.readBytes(0, new byte[1], 0, 1);
+    }
+  }
+
   private void installAfterALockFileInAStop() throws IOException {
     writeAndSync(alpha, "a.dwg", "loaded");
     runActions("stop save:a.dwl read:a.dwg unlock start");
@@ -231,10 +257,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
   private void runAction(String action) throws IOException {
     switch (action) {
       case "read", "read:a.dwg" -> {
-        String path = action.equals("read") ? "a.psd" : "a.dwg";
-        try (FileHandle file = beta.getDisk().openFile(path, FileSystem.OpenMode.READ)) {
-          file.readBytes(0, new byte[1], 0, 1);
-        }
+        readFirstByte(action.equals("read") ? "a.psd" : "a.dwg");
         runFor(1);
       }
       case "delete" -> beta.getDisk().deleteFile("a.psd");
