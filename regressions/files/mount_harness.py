@@ -1,4 +1,4 @@
-"""Runs `flette mount` for a script. Needs fuse3."""
+"""Runs `flette mount` or bindfs for a script. Needs fuse3."""
 import contextlib
 import os
 import subprocess
@@ -18,3 +18,24 @@ def mount_folder(device):
         subprocess.run(["fusermount3", "-u", "-z", mount_point], check=False)
         process.kill()
         process.wait()
+
+
+@contextlib.contextmanager
+def move_to_small_disk(device, has_fuse_layer):
+    """Restarts `device` with its working copy on a tmpfs of 400 MiB, optionally below bindfs. Yields the tmpfs. Needs root."""
+    disk_directory = device.cluster.temporary_directory / "disk"
+    layer_directory = disk_directory.with_name("layer") if has_fuse_layer else disk_directory
+    with contextlib.ExitStack() as stack:
+        disk_directory.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", disk_directory], check=True)
+        stack.callback(subprocess.run, ["umount", "-l", disk_directory], check=False)
+        if has_fuse_layer:
+            layer_directory.mkdir()
+            subprocess.run(["bindfs", disk_directory, layer_directory], check=True)
+            stack.callback(subprocess.run, ["fusermount3", "-u", "-z", layer_directory], check=False)
+        device.stop_daemon()
+        subprocess.run(["cp", "-a", device.root, layer_directory], check=True)
+        config_file = device.home / "device.conf"
+        config_file.write_text(config_file.read_text().replace("folders/a", str(layer_directory / "a")))
+        device.cluster.start_nodes()
+        yield disk_directory
