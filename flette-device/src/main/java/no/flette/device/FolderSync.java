@@ -73,7 +73,7 @@ final class FolderSync implements Closeable {
     this.receiver = new LogReceiver(context, engine, rebuildState);
     DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery(search);
     this.claims = new FolderClaims(context, engine, monitor::flushWatcher);
-    this.protection = 
+    this.protection =
         new ClaimProtection(
             context, claims, protectedContents, attributeEvents, monitor::flushWatcher);
     this.statusReporter =

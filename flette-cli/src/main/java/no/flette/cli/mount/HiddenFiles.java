@@ -23,10 +23,9 @@ import no.flette.platform.Errors;
 
 /**
  * The deleted files that are still open. libfuse renames an open file to a hidden name both for its
- * delete and before a rename over it, and the two calls are equal. Unless the {@link
- * RecentLookups} show a delete, the file stays in the working copy until that system call has
- * ended, so a crash inside a rename deletes nothing. It leaves reversibly, in case a rename
- * follows. Thread-safe.
+ * delete and before a rename over it, and the two calls are equal. Unless the {@link RecentLookups}
+ * show a delete, the file stays in the working copy until that system call has ended, so a crash
+ * inside a rename deletes nothing. It leaves reversibly, in case a rename follows. Thread-safe.
  */
 final class HiddenFiles {
   private static final Pattern HIDDEN_NAME = Pattern.compile("\\.fuse_hidden[0-9a-f]{16}");

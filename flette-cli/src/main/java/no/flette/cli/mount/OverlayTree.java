@@ -335,7 +335,8 @@ final class OverlayTree {
     var _ = absent.lookUpPath(path);
     FileStatus real = findRealStatus(path);
     String documentPath = real == null ? null : unreadBackups.recordDelete(real.inode());
-    // A mark of the backup would wait for the capture of its rename, which ends the document's mark.
+    // A mark of the backup would wait for the capture of its rename, which ends the document's
+    // mark.
     if (documentPath == null || isReal(documentPath) || !absent.lookUpPath(documentPath).hasRow()) {
       protectUnreadVersion(path);
     }

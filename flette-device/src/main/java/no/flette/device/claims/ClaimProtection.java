@@ -140,7 +140,8 @@ public final class ClaimProtection {
                               context.getScheduler(),
                               Lane.INTERACTIVE,
                               () -> {
-                                if (tryUnprotectCopy(diskPath, copy.snapshot(), originals, events)) {
+                                if (tryUnprotectCopy(
+                                    diskPath, copy.snapshot(), originals, events)) {
                                   pendingCopies.remove(key);
                                 }
                               }))),

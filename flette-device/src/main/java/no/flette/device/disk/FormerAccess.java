@@ -17,8 +17,8 @@ import no.flette.platform.fs.NoSpaceException;
 
 /**
  * Passes the local access restrictions of a removed entry to the next one that is installed at its
- * path or for its node, or that was made from it. An empty
- * private entry, the template, has them meanwhile. Blocking; one instance serves one batch.
+ * path or for its node, or that was made from it. An empty private entry, the template, has them
+ * meanwhile. Blocking; one instance serves one batch.
  */
 public final class FormerAccess {
   private static final String DIRECTORY = PathKeys.METADATA_DIRECTORY + "/access-v1";

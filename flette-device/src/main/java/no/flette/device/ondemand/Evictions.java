@@ -62,8 +62,8 @@ final class Evictions {
     return engine
         .getRetainedFiles()
         .selectDuplicatePaths(batch)
-        .thenCompose(duplicates ->
-            evictBatch(batch, isUnused.and(path -> !duplicates.contains(path))))
+        .thenCompose(
+            duplicates -> evictBatch(batch, isUnused.and(path -> !duplicates.contains(path))))
         .thenCompose(_ -> evictPaths(paths.subList(batch.size(), paths.size()), isUnused));
   }
 

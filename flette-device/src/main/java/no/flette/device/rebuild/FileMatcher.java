@@ -340,7 +340,9 @@ public final class FileMatcher {
     FileStat stat = file.snapshot().stat();
     return postdatesCopy(file)
         // A mirror can copy a version as soon as a save would write it, but keeps its time.
-        && !Snapshot.ofItem(version.item()).withPermissions(stat.permissions()).hasAttributesOf(stat)
+        && !Snapshot.ofItem(version.item())
+            .withPermissions(stat.permissions())
+            .hasAttributesOf(stat)
         && !CopyNames.hasMarker(PathKeys.getName(entry.path()))
         && !isLive(entry, version.dot())
         && records.getKnowledge().containsDot(version.dot())

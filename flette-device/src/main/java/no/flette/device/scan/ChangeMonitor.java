@@ -59,7 +59,9 @@ public final class ChangeMonitor implements Closeable {
   private long fullScanUptimeMillis;
   private @Nullable Long overflowLogNanos;
 
-  /** Starts watching, and passes each event to {@code observer}. The caller starts the first scan. */
+  /**
+   * Starts watching, and passes each event to {@code observer}. The caller starts the first scan.
+   */
   public ChangeMonitor(
       FolderContext context, FolderEngine engine, ScanQueue scans, Consumer<Watcher.Event> observer)
       throws IOException {
