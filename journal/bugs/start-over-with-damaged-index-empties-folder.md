@@ -8,9 +8,12 @@
 
 **Fix.** A damaged index is checked like a missing one again: `EmptiedRootScenarioTest.resetBesideADamagedIndex*`.
 
-**Open.** A store that has never flushed its log recovers whole without its `.db` file. No index is lost then, so the deletes are ordinary ones. The script failed so in 3 of 5 runs.
-Treating that as damage was not attempted: the servers' stores share the code, and need the recovery.
+**Second cause.** A store that had never flushed its log recovered whole without its `.db` file. No index was lost then, so the deletes were ordinary ones. The script failed so in 3 of 5 runs.
 
-**Cost.** Not measured.
+**Second fix.** A log with records beside a database without a schema is damage. No crash leaves that: the schema is durable before the first commit, and a store's logs are deleted before its database.
 
-**Test.** `start_over_with_damaged_index_empties_folder.py`.
+**Wrong guess.** That servers need this recovery. They rebuild the index from their volumes, as they do if a flushed database is lost.
+
+**Cost.** Derived from the code: no further I/O. A server whose new database is removed rebuilds its index.
+
+**Tests.** `StoreDamageTest.lostDatabaseBesideAnUnflushedLog*`; `start_over_with_damaged_index_empties_folder.py`.

@@ -28,7 +28,7 @@ import org.sqlite.SQLiteOpenMode;
  * query. Its monitor is never held during a write or an fsync.
  */
 final class SqliteDatabase implements AutoCloseable {
-  private static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 2;
   private static final int VERIFIED_SLICE_BYTES = 256 << 10;
   private static final String SELECT_VALUE = "SELECT value FROM entries WHERE key = ?";
   static final String SELECT_RANGE =
@@ -88,10 +88,10 @@ final class SqliteDatabase implements AutoCloseable {
     reader = connection;
   }
 
-  /** Returns whether the file exists and needs no migration. Fails for an unknown version. */
-  static boolean hasCurrentFormat(Path path) throws IOException, SQLException {
+  /** Returns 0 if the file is missing or has no schema. Fails for an unknown version. */
+  static long readFormatVersion(Path path) throws IOException, SQLException {
     try (Connection connection = openConnection(path)) {
-      return readVersion(connection) == FORMAT_VERSION;
+      return readVersion(connection);
     }
   }
 

@@ -34,12 +34,17 @@ record SqliteFactory(Path directory, boolean isCompacting, long maxVerifiedOpenB
     try {
       createDurableDirectory(directory);
       lock = lockFile(getPath(name, LOCK_SUFFIX));
+      long version = SqliteDatabase.readFormatVersion(path);
       // The watermark is durable before the database gets the format that requires it.
       log =
           new StoreLog(
               FileSystems.openRoot(directory),
               path.getFileName().toString(),
-              SqliteDatabase.hasCurrentFormat(path));
+              version == SqliteDatabase.FORMAT_VERSION);
+      // The schema is durable before the first commit. A replay would hide the database's removal.
+      if (version == 0 && log.hasRecords()) {
+        throw new StoreDamagedException("the database is missing or empty, but its log is not");
+      }
       database = new SqliteDatabase(path);
       WriteBuffer recovered = log.recoverCommits(database.readFlushedCommit());
       boolean isVerified = Files.size(path) <= maxVerifiedOpenBytes;

@@ -63,6 +63,10 @@ final class StoreLog implements Closeable {
     secondLog.clearLog();
   }
 
+  boolean hasRecords() {
+    return !firstLog.isEmpty() || !secondLog.isEmpty();
+  }
+
   long getLastCommit() {
     return lastCommit;
   }

@@ -26,6 +26,10 @@ final class WriteAheadLog implements Closeable {
             name, stat == null ? FileSystem.OpenMode.CREATE_NEW : FileSystem.OpenMode.READ_WRITE);
   }
 
+  boolean isEmpty() {
+    return size == 0;
+  }
+
   ByteBuffer readAll() throws IOException {
     return ByteBuffer.wrap(StoreFiles.readContent(file));
   }

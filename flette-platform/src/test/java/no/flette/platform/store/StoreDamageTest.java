@@ -49,6 +49,19 @@ class StoreDamageTest {
     assertThat(readRows()).isEmpty();
   }
 
+  /** The logs alone would give every row, and hide that a user has removed the database. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostDatabaseBesideAnUnflushedLogIsDamage(boolean isEmptied) throws IOException {
+    Files.delete(getPath(""));
+    if (isEmptied) {
+      Files.createFile(getPath(""));
+    }
+    assertOpenReportsDamage();
+    assertOpenReportsDamage();
+    assertThat(factory.salvageRows(NAME, new byte[0], END_KEY)).hasSize(ROW_COUNT);
+  }
+
   @Test
   void flippedBitInTheLogIsDamageAndTheOtherCommitsAreSalvaged() throws IOException {
     writeRows(2);
