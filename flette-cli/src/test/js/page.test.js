@@ -337,8 +337,15 @@ test("withheld files are explained and can be published", async () => {
   });
   await page.getByRole("row", { name: "Brev 2019.ott Withheld" }).waitFor();
   await saveScreenshot("warnings");
-  const response = page.waitForResponse("**/withheld/publish?folder=Maler");
+  await page.route("**/withheld?folder=Maler", async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...json, paths: ["Brev 2019.ott", "Lønn"] } });
+  });
+  const response = page.waitForResponse(/withheld\/publish\?folder=Maler&digest=/);
   await page.getByRole("button", { name: "Publish withheld files" }).click();
+  const dialog = page.getByRole("dialog");
+  await dialog.getByRole("row", { name: "Lønn" }).waitFor();
+  await dialog.getByRole("button", { name: "Publish 2 items" }).click();
   assert.equal((await response).status(), 200);
   await page.unrouteAll({ behavior: "wait" });
 });

@@ -3,7 +3,7 @@
 import { SessionError, sendRequest } from "./api.js";
 import { formatClaim } from "./claims.js";
 import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
-import { createNotice, createTable, renderChanges } from "./dom.js";
+import { createNotice, createPagedTable, createTable, renderChanges, showDialog } from "./dom.js";
 import {
   formatBytes,
   formatCount,
@@ -240,6 +240,32 @@ function createFolderCard(name) {
   }
 }
 
+/** Lists every withheld path, since the status has only the first. @param {string} folder */
+async function showPublishDialog(folder) {
+  /** @type {{paths: string[], digest: string}} */
+  const { paths, digest } = await sendRequest("GET", "withheld", { folder });
+  /** @type {HTMLDialogElement} */
+  const dialog = showDialog(
+    "Publish withheld files",
+    createElement("h2", { className: "name" }, `Publish withheld files in ${folder}`),
+    createHint("Everyone who has the folder gets these, with all that is in them."),
+    createPagedTable(["Name"], paths, (path) => [path]),
+    createElement(
+      "div",
+      { className: "row" },
+      createButton("Cancel", async () => dialog.close()),
+      createButton(
+        `Publish ${formatCount(paths.length, "item")}`,
+        async () => {
+          dialog.close();
+          await sendRequest("POST", "withheld/publish", { folder, digest });
+        },
+        { className: "primary" },
+      ),
+    ),
+  );
+}
+
 /**
  * @param {string} name
  * @param {FolderStatus} folder
@@ -282,9 +308,7 @@ function createFolderState(name, folder, badge, peakCount) {
             "Delete the ones that nobody needs and move private ones away, then publish the rest.",
           ),
         ),
-        createButton("Publish withheld files", () =>
-          sendRequest("POST", "withheld/publish", { folder: name }),
-        ),
+        createButton("Publish withheld files…", () => showPublishDialog(name)),
       ),
     ...folder.warnings
       .filter(({ reason }) => reason === UNMATCHED_EXCLUDE_REASON)

@@ -49,4 +49,7 @@ public final class ApiMessages {
 
   /** Paths relative to a folder root. */
   public record PathList(List<String> paths) {}
+
+  /** The withheld {@code paths}. A request with their {@code digest} releases no others. */
+  public record WithheldList(List<String> paths, String digest) {}
 }

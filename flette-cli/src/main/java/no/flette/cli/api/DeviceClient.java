@@ -98,7 +98,7 @@ public final class DeviceClient {
   }
 
   public List<String> listWithheldPaths(String folder) throws IOException {
-    return sendRequest("GET", "withheld", Map.of("folder", folder), ApiMessages.PathList.class)
+    return sendRequest("GET", "withheld", Map.of("folder", folder), ApiMessages.WithheldList.class)
         .paths();
   }
 

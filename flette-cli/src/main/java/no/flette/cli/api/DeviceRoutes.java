@@ -2,6 +2,7 @@ package no.flette.cli.api;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.cli.api.ApiMessages.ConflictList;
 import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
+import no.flette.core.Hash;
 import no.flette.device.DeviceApi;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.FolderStatus;
@@ -94,15 +96,28 @@ public final class DeviceRoutes {
     return new Empty();
   }
 
-  private ApiMessages.PathList listWithheldPaths(ApiRequest request) throws IOException {
+  private ApiMessages.WithheldList listWithheldPaths(ApiRequest request) throws IOException {
     String folder = request.getParameter("folder");
-    return new ApiMessages.PathList(loop.runOperation(() -> device.listWithheldPaths(folder)));
+    List<String> paths = loop.runOperation(() -> device.listWithheldPaths(folder));
+    return new ApiMessages.WithheldList(paths, computeDigest(paths));
   }
 
   private Empty releaseWithheldFiles(ApiRequest request, boolean isPublished) throws IOException {
     String folder = request.getParameter("folder");
-    loop.runAsyncOperation(() -> device.releaseWithheldFiles(folder, isPublished));
+    Optional<String> digest = request.findParameter("digest");
+    loop.runAsyncOperation(() -> {
+      if (digest.isPresent()
+          && !digest.get().equals(computeDigest(device.listWithheldPaths(folder)))) {
+        throw new IOException(
+            "the withheld paths have changed since they were listed, so none was released; list them again");
+      }
+      return device.releaseWithheldFiles(folder, isPublished);
+    });
     return new Empty();
+  }
+
+  private static String computeDigest(List<String> paths) {
+    return Hash.computeHash(String.join("\0", paths).getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   private ChangeDiscarder.Result discardChanges(ApiRequest request) throws IOException {

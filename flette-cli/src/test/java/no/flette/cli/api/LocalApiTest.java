@@ -12,12 +12,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
 import no.flette.device.DeviceApi;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,7 @@ class LocalApiTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final CompletableFuture<Void> synced = new CompletableFuture<>();
+  private final List<String> withheldPaths = new CopyOnWriteArrayList<>();
   @AutoClose private final ExecutorService loop = Executors.newSingleThreadExecutor();
   @AutoClose private LocalApiServer server;
   private LocalApiClient client;
@@ -42,6 +45,7 @@ class LocalApiTest {
                     switch (method.getName()) {
                       case "awaitSyncedWithWholeGrid" -> synced;
                       case "getStatus" -> STATUS;
+                      case "listWithheldPaths" -> List.copyOf(withheldPaths);
                       default ->
                           CompletableFuture.failedFuture(
                               new IOException("refused " + List.of(arguments)));
@@ -58,6 +62,21 @@ class LocalApiTest {
     assertThatIOException()
         .isThrownBy(() -> sendWaitRequest("1"))
         .withMessage("the bearer token is missing or wrong");
+  }
+
+  @Test
+  void publishesWithheldFilesOnlyIfTheirListIsUnchanged() throws IOException {
+    withheldPaths.add("Drafts");
+    Map<?, ?> list =
+        client.sendRequest("GET", "withheld", Map.of("folder", "a"), TIMEOUT, Map.class);
+    Map<String, String> parameters =
+        Map.of("folder", "a", "digest", String.valueOf(list.get("digest")));
+    ThrowingCallable publish =
+        () -> client.sendRequest("POST", "withheld/publish", parameters, TIMEOUT, Empty.class);
+    assertThatIOException().isThrownBy(publish).withMessage("refused [a, true]");
+
+    withheldPaths.add("Payroll");
+    assertThatIOException().isThrownBy(publish).withMessageContaining("have changed");
   }
 
   @Test
