@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.recovery.ForgottenSegments;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.history.LogSearch;
@@ -21,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * the device that moved it merges the delete, and that device may be offline.
  */
 public final class CatchUp {
-  /** A barrier needs more servers than a write does. */
+  /**
+   * A barrier needs more servers than a write does. After this delay, a change waits only while the
+   * backlog may have a record that this device wrote before a rollback.
+   */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** After this delay, a new file waits only while the backlog may have an ignore rule. */
@@ -32,8 +36,6 @@ public final class CatchUp {
   private final FolderContext context;
   private @Nullable CompletableFuture<Void> merged;
   private CompletableFuture<Void> reachableLogsMerged = CompletableFuture.completedFuture(null);
-
-  private long startMillis;
 
   public CatchUp(FolderContext context) {
     this.context = context;
@@ -52,11 +54,6 @@ public final class CatchUp {
     return merged == null || !reachableLogsMerged.isDone();
   }
 
-  /** Returns whether a save at {@code saveMillis} precedes a catch-up that can still merge more. */
-  boolean isRunningSince(long saveMillis) {
-    return isRunning() && isMergingReachableLogs() && saveMillis <= startMillis;
-  }
-
   /**
    * Starts a catch-up if the folder has just become writable, and runs {@code onDone} after each
    * part.
@@ -65,15 +62,33 @@ public final class CatchUp {
     if (context.log().findWriteProblem().isPresent()) {
       merged = null;
     } else if (merged == null) {
-      startMillis = context.environment().clock().getWallMillis();
-      merged =
-          limitWait(context.log().awaitBarrier(), TIMEOUT, done -> done.complete(null), onDone);
+      CompletableFuture<Void> barrier = context.log().awaitBarrier();
+      CompletableFuture<Void> partialBarrier = context.log().awaitPartialBarrier();
+      merged = limitWait(barrier, TIMEOUT, done -> awaitOwnRecords(done, partialBarrier), onDone);
       reachableLogsMerged =
-          limitWait(
-              context.log().awaitPartialBarrier(),
-              REACHABLE_LOGS_TIMEOUT,
-              this::awaitRules,
-              onDone);
+          limitWait(partialBarrier, REACHABLE_LOGS_TIMEOUT, this::awaitRules, onDone);
+    }
+  }
+
+  /**
+   * Completes {@code done} with {@code partialBarrier}, or once a search shows that the backlog has
+   * no forgotten record.
+   */
+  private void awaitOwnRecords(
+      CompletableFuture<Void> done, CompletableFuture<Void> partialBarrier) {
+    if (partialBarrier.isDone()) {
+      done.complete(null);
+    } else if (!done.isDone()) {
+      Scheduler scheduler = context.getScheduler();
+      scheduler.observeFuture(partialBarrier, _ -> done.complete(null), _ -> done.complete(null));
+      scheduler.observeFuture(
+          ForgottenSegments.mayHaveUnmergedRecords(context),
+          mayHaveRecords -> {
+            if (!mayHaveRecords) {
+              done.complete(null);
+            }
+          },
+          _ -> {});
     }
   }
 

@@ -6,10 +6,12 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
+import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
@@ -91,6 +93,11 @@ public final class RestoreDetector {
     forgottenSaves.addSegment(committed);
   }
 
+  /** Notes a forgotten record whose file is about to be read again. */
+  public void addForgottenRecord(LogRecord record, Dot dot) {
+    forgottenSaves.addRecord(record, dot);
+  }
+
   /** Notes the latest dots of a checkpoint that is about to be merged. */
   public void observeCheckpoint(Map<String, LatestDot> latestDotsByDevice) {
     forgottenSaves.addCheckpoint(latestDotsByDevice);
@@ -129,10 +136,10 @@ public final class RestoreDetector {
   }
 
   /**
-   * Returns whether a save of a restored image may have been published and then replaced. It was
-   * not if its base is still live.
+   * Returns whether a save of a restored image may have been published in a segment that this run
+   * has not read. It was not if its base is still live.
    */
-  private boolean mayBeObsolete(PathTask task, Entry entry, FileStat stat, Hash hash) {
+  private boolean mayBePublished(PathTask task, Entry entry, FileStat stat, Hash hash) {
     if (task.getChange().renamedFrom != null
         || releasedPaths.contains(task.path)
         || !(forgottenSaves.mayBeCollected(stat, task.createdNanos)
@@ -141,10 +148,7 @@ public final class RestoreDetector {
     }
     LocalFile row = entry.local();
     Version base = row == null ? null : row.version();
-    return (base == null
-            || !context.index().getHomeState(base.node().homePath()).isLive(base.dot()))
-        && entry.getLive().stream()
-            .noneMatch(version -> Snapshot.getHash(version.item()).equals(hash));
+    return base == null || !context.index().getHomeState(base.node().homePath()).isLive(base.dot());
   }
 
   /** Returns the delay of an open file that may be half restored, however long it is idle. */
@@ -295,7 +299,17 @@ public final class RestoreDetector {
     if (dot == null) {
       dot = findForgottenDot(task, entry, present);
     }
-
+    Hash hash = present.hash();
+    boolean mayBePublished =
+        !replacesBase && hash != null && mayBePublished(task, entry, present.stat(), hash);
+    if (dot == null && mayBePublished) {
+      dot =
+          streamEqualVersions(entry, present)
+              .filter(version -> version.author().equals(context.deviceName()))
+              .map(Version::dot)
+              .findFirst()
+              .orElse(null);
+    }
     for (Version live : entry.getLive()) {
       if (live.dot().equals(dot) && !present.isDirectory()) {
         return LocalFile.ofView(
@@ -319,11 +333,14 @@ public final class RestoreDetector {
     if (match != null) {
       return match.file();
     }
-    return !replacesBase
-            && present.hash() != null
-            && mayBeObsolete(task, entry, present.stat(), present.hash())
+    return mayBePublished && streamEqualVersions(entry, present).findAny().isEmpty()
         ? LocalFile.ofUnpublished(present.toSnapshot(), task.getChange().diskName).withoutVersion()
         : null;
+  }
+
+  private static Stream<Version> streamEqualVersions(Entry entry, DiskState.Present present) {
+    return entry.getLive().stream()
+        .filter(version -> Snapshot.getHash(version.item()).equals(present.hash()));
   }
 
   /** Returns the version as which a rolled-back run published the change of {@code entry}. */

@@ -5,6 +5,7 @@ import java.util.function.UnaryOperator;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.LogRecord;
 import no.flette.device.capture.CaptureSteps;
 import no.flette.device.capture.CatchUp;
 import no.flette.device.capture.RestoreDetector;
@@ -94,5 +95,10 @@ public record QueueEvents(
   @Override
   public void onSaveCollected(String path) {
     restoreDetector.addCollectedSave(path);
+  }
+
+  @Override
+  public void onDuplicateWithdrawn(LogRecord record, Dot dot) {
+    restoreDetector.addForgottenRecord(record, dot);
   }
 }

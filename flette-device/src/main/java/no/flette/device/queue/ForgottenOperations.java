@@ -1,5 +1,6 @@
 package no.flette.device.queue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * which the index then lacks, show the rollback.
  */
 public final class ForgottenOperations {
-  private static final int MAX_PATH_COUNT = 200_000;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
   private record Publication(LogRecord record, Dot dot, @Nullable LiveRecord liveRecord) {}
 
@@ -53,6 +54,7 @@ public final class ForgottenOperations {
   private final UnitScheduler scheduler;
   private final long startMillis;
   private final long firstSequence;
+  private final int maxPathCount;
 
   /**
    * By source path, or else written path, the forgotten records whose actions the first scan may
@@ -60,7 +62,14 @@ public final class ForgottenOperations {
    */
   private Map<String, List<Publication>> unmatchedByPath = new HashMap<>();
 
+  /** An action before this time may have a forgotten record that is unread, or was not kept. */
+  private long missingRecordsEndMillis = Long.MIN_VALUE;
+
+  /** The units that wait for their comparison with a record or with the merged state. */
   private final Set<Unit> matchedUnits = new HashSet<>();
+
+  /** Those of them whose records may be missing. */
+  private final List<Unit> unverifiedUnits = new ArrayList<>();
 
   /** The new names that the first scan has found, and whose change times follow the start. */
   private final Set<String> laterTargetPaths = new HashSet<>();
@@ -82,6 +91,7 @@ public final class ForgottenOperations {
     this.index = context.index();
     this.store = store;
     this.scheduler = scheduler;
+    this.maxPathCount = 2 * context.budgets().forgottenRecordLimit();
     this.firstSequence = store.getNextSequence();
     this.startMillis = context.environment().clock().getWallMillis();
   }
@@ -106,7 +116,7 @@ public final class ForgottenOperations {
   /** Reports a scanned entry that the index lacks. A rename sets its change time. */
   public void observeNewEntry(String path, FileStat stat) {
     if (inheritedSequenceLimit == Long.MAX_VALUE
-        && laterTargetPaths.size() < MAX_PATH_COUNT
+        && laterTargetPaths.size() < maxPathCount
         && TimeUnit.NANOSECONDS.toMillis(stat.changeNanos()) > startMillis) {
       laterTargetPaths.add(path);
     }
@@ -128,14 +138,22 @@ public final class ForgottenOperations {
               && save.item() instanceof Item.Directory
               && record.sourcePath() == null;
       if ((!tryRemoveOperation(publication) || isDirectory)
-          && inheritedSequenceLimit == Long.MAX_VALUE
-          && unmatchedByPath.size() < MAX_PATH_COUNT) {
-        unmatchedByPath
-            .computeIfAbsent(
-                Objects.requireNonNullElse(record.sourcePath(), record.getWrittenPath()),
-                _ -> new ArrayList<>(1))
-            .add(publication);
+          && inheritedSequenceLimit == Long.MAX_VALUE) {
+        addUnmatched(publication);
       }
+    }
+  }
+
+  private void addUnmatched(Publication publication) {
+    LogRecord record = publication.record();
+    if (unmatchedByPath.size() >= maxPathCount) {
+      missingRecordsEndMillis = Long.MAX_VALUE;
+    } else {
+      unmatchedByPath
+          .computeIfAbsent(
+              Objects.requireNonNullElse(record.sourcePath(), record.getWrittenPath()),
+              _ -> new ArrayList<>(1))
+          .add(publication);
     }
   }
 
@@ -170,7 +188,8 @@ public final class ForgottenOperations {
     List.copyOf(skippedSegmentsByDot.values()).forEach(this::removePublished);
     checkpointDot = null;
     if (hasUnreadSegments) {
-      removeCollected(latest);
+      missingRecordsEndMillis = Math.max(missingRecordsEndMillis, latest.checkpointMillis());
+      removeCollected(store.streamEntries(), latest.checkpointMillis());
     }
     scheduler.retryUnits();
   }
@@ -179,7 +198,7 @@ public final class ForgottenOperations {
    * Reports a captured unit before it starts. Its removal must not interrupt the capture's task.
    */
   void addUnit(Unit unit) {
-    if (unmatchedByPath.isEmpty()) {
+    if (unmatchedByPath.isEmpty() && missingRecordsEndMillis == Long.MIN_VALUE) {
       return;
     }
     List<Publication> publications =
@@ -193,7 +212,36 @@ public final class ForgottenOperations {
             matchedUnits.remove(unit);
             scheduler.retryUnit(unit);
           });
+    } else if (unit.entries.stream().anyMatch(this::mayHaveMissingRecord)) {
+      matchedUnits.add(unit);
+      unverifiedUnits.add(unit);
+      if (unverifiedUnits.size() == 1) {
+        scheduleVerification();
+      }
     }
+  }
+
+  /** The repetition of a delete changes nothing, and a withdrawn directory is captured again. */
+  private boolean mayHaveMissingRecord(QueueEntry entry) {
+    return (entry.hasChangeType(Change.Keep.class) || Operations.isFileSave(entry.getOperation()))
+        && entry.getOperation().timeMillis() < missingRecordsEndMillis
+        && mayBeInImage(entry);
+  }
+
+  private void scheduleVerification() {
+    context
+        .getScheduler()
+        .observeFuture(
+            context.log().awaitPartialBarrier(),
+            _ -> {
+              List<Unit> units = List.copyOf(unverifiedUnits);
+              unverifiedUnits.clear();
+              removeCollected(
+                  units.stream().flatMap(unit -> unit.entries.stream()), missingRecordsEndMillis);
+              units.forEach(matchedUnits::remove);
+              scheduler.retryUnits();
+            },
+            _ -> context.getScheduler().scheduleTask(RETRY_DELAY, this::scheduleVerification));
   }
 
   /** Returns whether {@code unit} must be deferred, because it is or may be published already. */
@@ -233,6 +281,7 @@ public final class ForgottenOperations {
     if (entry != null && entry.getNode().equals(record.getNode())) {
       scheduler.removePublished(entry, publication.dot(), publication.liveRecord());
     } else if (entry != null) {
+      scheduler.getListener().onDuplicateWithdrawn(record, publication.dot());
       scheduler.withdrawEntries(List.of(entry));
       adoptDirectory(entry.getPath(), publication.dot());
     }
@@ -270,6 +319,7 @@ public final class ForgottenOperations {
             && operation.sourcePath().equals(record.sourcePath())
             && operation.chain().link().moveCount() == record.chain().link().moveCount()
             && operation.change().getClass() == record.change().getClass()
+            && laterTargetPaths.size() < maxPathCount
             && PathKeys.findAncestor(entry.getPath(), laterTargetPaths::contains) == null;
     return isCombinedMove
         || ((entry.getNode().equals(record.getNode()) || Operations.isCreation(operation))
@@ -288,13 +338,14 @@ public final class ForgottenOperations {
   }
 
   /**
-   * A checkpoint has no replaced records, so an operation stays only if its effect is missing. The
-   * others may be unpublished too, so their files are withheld unless the grid has a successor.
+   * Without the replaced records, an operation stays only if its effect is missing, or if it was
+   * made since {@code endMillis}. The others may be unpublished too, so their files are withheld
+   * unless the grid has a successor.
    */
-  private void removeCollected(LatestDot latest) {
+  private void removeCollected(Stream<QueueEntry> entries, long endMillis) {
     Set<FileId> unpublishedNodes = new HashSet<>();
     List<QueueEntry> collected = new ArrayList<>();
-    for (QueueEntry entry : store.streamEntries().filter(this::isRemovable).toList()) {
+    for (QueueEntry entry : entries.filter(this::isRemovable).toList()) {
       NodeOperation operation = entry.getOperation();
       List<LiveRecord> live = listPublished(entry.getNode());
       Optional<LiveRecord> published =
@@ -309,7 +360,7 @@ public final class ForgottenOperations {
       if (published.isPresent()) {
         scheduler.removePublished(entry, published.get().dot(), published.get());
       } else if (unpublishedNodes.contains(entry.getNode())
-          || operation.timeMillis() >= latest.checkpointMillis()
+          || operation.timeMillis() >= endMillis
           || lacksEffect(operation, live)
           || precedesUnpublishedMove(entry, live)) {
         unpublishedNodes.add(entry.getNode());

@@ -5,6 +5,7 @@ import java.util.function.UnaryOperator;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.LogRecord;
 import no.flette.platform.Lane;
 
 /** What the queue needs from the engine. */
@@ -40,4 +41,7 @@ public interface QueueListener {
    * Reports a file whose SAVE or KEEP is withdrawn, because an earlier run may have published it.
    */
   void onSaveCollected(String path);
+
+  /** Reports that a creation is withdrawn, because an earlier run has published {@code record}. */
+  void onDuplicateWithdrawn(LogRecord record, Dot dot);
 }

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * Confined to the event loop.
  */
 public final class ForgottenSaves {
-  private static final int MAX_PATH_COUNT = 100_000;
-
   /** Covers the time that the queued saves may wait for a scan or for write access. */
   private static final Duration LIFETIME = Duration.ofHours(1);
 
@@ -71,7 +69,7 @@ public final class ForgottenSaves {
               });
     }
     List<LogRecord> records = committed.segment().records();
-    if (dotsByPath.size() >= MAX_PATH_COUNT) {
+    if (dotsByPath.size() >= context.budgets().forgottenRecordLimit()) {
       // As after a checkpoint, any file from before this segment may be one of its versions.
       hasUnreadSegments = true;
       addUnreadDot(
@@ -79,15 +77,18 @@ public final class ForgottenSaves {
       return;
     }
     for (int index = 0; index < records.size(); index++) {
-      LogRecord record = records.get(index);
-      if (record.change() instanceof Change.Save save) {
-        Hash hash = Snapshot.getHash(save.item());
-        Dot dot = committed.segment().getDot(index);
-        dotsByPath
-            .computeIfAbsent(record.getWrittenPath(), _ -> HashMap.newHashMap(1))
-            .put(hash, dot);
-        dotsById.computeIfAbsent(record.getNode(), _ -> HashMap.newHashMap(1)).put(hash, dot);
-      }
+      addRecord(records.get(index), committed.segment().getDot(index));
+    }
+  }
+
+  /** Notes {@code record}, whatever the limit. */
+  public void addRecord(LogRecord record, Dot dot) {
+    if (record.change() instanceof Change.Save save) {
+      Hash hash = Snapshot.getHash(save.item());
+      dotsByPath
+          .computeIfAbsent(record.getWrittenPath(), _ -> HashMap.newHashMap(1))
+          .put(hash, dot);
+      dotsById.computeIfAbsent(record.getNode(), _ -> HashMap.newHashMap(1)).put(hash, dot);
     }
   }
 
@@ -164,7 +165,7 @@ public final class ForgottenSaves {
   }
 
   /** A rebuild merges every dot again, so only the knowledge of the previous index tells. */
-  private static boolean isUnknownToDisk(FolderIndex index, Dot dot) {
+  static boolean isUnknownToDisk(FolderIndex index, Dot dot) {
     if (index.getKnowledge().containsDot(dot)) {
       return false;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.format.ParsedCheckpoint;
@@ -21,8 +22,6 @@ import no.flette.platform.Futures;
  * @param isComplete whether the log still has all of them, and the search has read them
  */
 public record ForgottenSegments(List<CommittedSegment> segments, boolean isComplete) {
-  private static final int MAX_RECORD_COUNT = 100_000;
-
   /** Call before the merge of the checkpoint with {@code vector}. Never fails. */
   public static CompletableFuture<ForgottenSegments> searchLog(
       FolderContext context, DotSet vector) {
@@ -37,7 +36,7 @@ public record ForgottenSegments(List<CommittedSegment> segments, boolean isCompl
                 .listBases()
                 .thenApply(bases ->
                     problems.isEmpty()
-                        && collector.recordCount <= MAX_RECORD_COUNT
+                        && collector.hasCapacity()
                         && bases.stream().noneMatch(base -> mayCoverForgottenDot(context, base))))
         .exceptionally(error -> {
           var _ = Futures.requireIoException(error);
@@ -45,6 +44,40 @@ public record ForgottenSegments(List<CommittedSegment> segments, boolean isCompl
         })
         .thenApply(
             isComplete -> new ForgottenSegments(sortSegments(collector.segments), isComplete));
+  }
+
+  /**
+   * Returns whether a reachable server may have a forgotten record that is not merged yet. Reads no
+   * segment. Fails if no server answers.
+   */
+  public static CompletableFuture<Boolean> mayHaveUnmergedRecords(FolderContext context) {
+    List<Dot> firstDots = new ArrayList<>();
+    LogSearch.Visitor visitor =
+        new OwnSegmentVisitor(context) {
+          @Override
+          public boolean needsSegment(DotSet dots) {
+            DotSet.Interval interval = dots.getInterval(0);
+            Dot dot = new Dot(interval.replicaId(), interval.first());
+            if (ForgottenSaves.isUnknownToDisk(context.index(), dot)) {
+              firstDots.add(dot);
+            }
+            return false;
+          }
+
+          @Override
+          public void onSegment(CommittedSegment committed) {}
+        };
+    return context
+        .search()
+        .searchSegments("", visitor)
+        .thenCompose(_ -> context.search().listBases())
+        .thenApply(bases ->
+            firstDots.stream().anyMatch(dot -> !context.index().getKnowledge().containsDot(dot))
+                || bases.stream()
+                    .filter(base -> !context.index().getKnowledge().containsAll(base.vector()))
+                    .anyMatch(base ->
+                        ForgottenSaves.findForgottenDot(context, base.latestDotsByDevice())
+                            != null));
   }
 
   /** The checkpoints of earlier releases have no latest dots. */
@@ -69,25 +102,36 @@ public record ForgottenSegments(List<CommittedSegment> segments, boolean isCompl
         .toList();
   }
 
-  private static final class Collector implements LogSearch.Visitor {
-    private final FolderContext context;
-    private final DotSet vector;
-    private final List<CommittedSegment> segments = new ArrayList<>();
-    private int recordCount;
+  private abstract static class OwnSegmentVisitor implements LogSearch.Visitor {
+    final FolderContext context;
 
-    Collector(FolderContext context, DotSet vector) {
+    OwnSegmentVisitor(FolderContext context) {
       this.context = context;
-      this.vector = vector;
     }
 
     @Override
     public String getAuthor() {
       return context.deviceName();
     }
+  }
+
+  private static final class Collector extends OwnSegmentVisitor {
+    private final DotSet vector;
+    private final List<CommittedSegment> segments = new ArrayList<>();
+    private int recordCount;
+
+    Collector(FolderContext context, DotSet vector) {
+      super(context);
+      this.vector = vector;
+    }
+
+    boolean hasCapacity() {
+      return recordCount <= context.budgets().forgottenRecordLimit();
+    }
 
     @Override
     public boolean needsSegment(DotSet dots) {
-      return recordCount <= MAX_RECORD_COUNT
+      return hasCapacity()
           && vector.containsAll(dots)
           && !context.index().getKnowledge().containsAll(dots);
     }

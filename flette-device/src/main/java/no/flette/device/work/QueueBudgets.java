@@ -15,6 +15,8 @@ import no.flette.core.SharedBudget;
  * @param cachedEntries decoded index rows
  * @param unsentBytes the content of saves that waits to be sent with their segments
  * @param merges the long merges that bulk installs wait for
+ * @param forgottenRecordLimit per folder, the own records that a rolled-back index compares with
+ *     its changes. Beyond it, a change that may be published already is withheld.
  */
 public record QueueBudgets(
     SharedBudget changes,
@@ -24,7 +26,8 @@ public record QueueBudgets(
     SharedBudget bulkJobs,
     SharedBudget cachedEntries,
     SharedBudget unsentBytes,
-    MergeGate merges) {
+    MergeGate merges,
+    int forgottenRecordLimit) {
   public static final int DEFAULT_CHANGE_LIMIT = 120_000;
 
   public static QueueBudgets createDefault() {
@@ -40,6 +43,7 @@ public record QueueBudgets(
         new SharedBudget(16_384, 1024),
         new SharedBudget(32_768, 2048),
         new SharedBudget(8 << 20, 1),
-        new MergeGate());
+        new MergeGate(),
+        Math.min(changeLimit, 100_000));
   }
 }
