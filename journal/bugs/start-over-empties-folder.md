@@ -11,6 +11,7 @@
 **Failed attempts and wrong guesses.** A rebuild instead of the replay was rejected without a prototype: it loses the queued renames and deletes.
 Skipping the check for a damaged index was undone: `rm state/*.db` looks like damage, and damage is a reason to start over, so 150 files were deleted everywhere.
 The first fix compared only the number of entries, so one new or remaining entry in a small folder still deleted the others everywhere.
+It also skipped a path with an interrupted install that did exist, so the delete of the only other entry returned (seed 5100143 on 77487081).
 
 **Cost.** After a lost index only: one pass over the index, and a listing of the tree with 16 bytes per file; not measured. A user who really deletes most of a folder while its index is missing must delete it again. Seeds 2730538, 2733252 and 2733985 of 9c1c8a67 delete all 3 entries then, and report their return; the evidence equals that of starting over, as `deleteOfEveryEntryEqualsAReset*` shows. The simulator's oracle still expects such deletes to be published. One optional metadata field.
 

@@ -115,10 +115,10 @@ public final class EmptiedRootCheck {
   }
 
   private void countRow(String path, LocalFile row, long[] diskKeys) {
-    if (!isCounted(path, row.isDirectory()) || installingPaths.contains(path)) {
+    boolean hasPath = Arrays.binarySearch(diskKeys, ShownVersion.hashPath(path)) >= 0;
+    if (!isCounted(path, row.isDirectory()) || (!hasPath && installingPaths.contains(path))) {
       return;
     }
-    boolean hasPath = Arrays.binarySearch(diskKeys, ShownVersion.hashPath(path)) >= 0;
     boolean isRenamed =
         !hasPath
             && !row.isDirectory()

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,6 +81,17 @@ class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "entries after the deletes")
+  void deletesOfMostTopLevelEntriesArePublished() throws IOException {
+    runCommands("write brief a && write notes b && write plan c");
+    gamma.getNode().wipeStores();
+    runCommandsWithoutSync("rm brief && rm notes");
+    gamma.startProcess();
+    syncAfterDelay();
+    assertThat(alpha.listEntries()).as("entries after the deletes").containsOnlyKeys("plan");
+  }
+
+  @Test
   void resetBesideADamagedIndexDeletesNoFile() throws IOException {
     Map<String, String> files = writeTree(2);
     gamma.getNode().damageStores();
@@ -117,6 +130,19 @@ class EmptiedRootScenarioTest extends BaseSpoolScenarioTest {
     gamma.startProcess();
     syncAfterDelay();
     assertThat(alpha.readAllTexts().values()).containsExactly("c");
+  }
+
+  @Test
+  void fileWithAnInterruptedInstallCountsAsRemaining() throws IOException {
+    writeTree(2);
+    crashBefore(gamma, Operation.REPLACE, "top"::equals);
+    alpha.writeText("top", "edit");
+    waitUntil(() -> !gamma.isRunning());
+    gamma.getNode().wipeStores();
+    gamma.getDisk().deleteRecursively("d");
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(Map.of("top", "edit", ".hidden", "hidden"));
   }
 
   @Test
