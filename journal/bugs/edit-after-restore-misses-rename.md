@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Tests.** `CopiedRootScenarioTest.editFollowsAColleaguesRename`; `edit_after_restore_misses_rename.py`.
+**Tests.** `CopiedRootScenarioTest.editFollowsAColleaguesRename` and `editAfterARestoredHome*`; `edit_after_restore_misses_rename.py`.

@@ -63,7 +63,10 @@ final class MatchProposer {
             context,
             search,
             this::needsSearch,
-            (path, view) -> {
+            (path, view, record) -> {
+              if (record.author().equals(context.deviceName())) {
+                rebuild.matcher().addOwnRecord(path, record.dot());
+              }
               edits.addVersion(path, view);
               rebuild.matcher().findMovedCopies(view, movedCopiesByPath::put);
               rebuild.matcher().findMatches(path, view, this::proposeMatch);
@@ -83,7 +86,7 @@ final class MatchProposer {
         .thenCompose(_ -> history.visitVersions())
         .thenCompose(startMillis ->
             awaitProposals()
-                .thenCompose(_ -> recoverRenames(renames))
+                .thenCompose(_ -> recoverRenames(renames, startMillis))
                 .thenCompose(_ -> matchMovedCopies(movedCopiesByPath))
                 .thenCompose(_ -> visitIndex(edits::addEntry))
                 .thenCompose(
@@ -122,12 +125,15 @@ final class MatchProposer {
         : CompletableFuture.completedFuture(null);
   }
 
-  private CompletableFuture<Void> recoverRenames(UnrecordedRenames renames) {
+  private CompletableFuture<Void> recoverRenames(
+      UnrecordedRenames renames, long historyStartMillis) {
     if (!renames.hasSources()) {
       return CompletableFuture.completedFuture(null);
     }
     return visitIndex(renames::compareEntry)
-        .thenCompose(_ -> matchAfterMoves(renames.visitMoves(engine::captureUnrecordedRename)))
+        .thenCompose(_ ->
+            matchAfterMoves(
+                renames.visitMoves(engine::captureUnrecordedRename, historyStartMillis)))
         .thenCompose(_ -> awaitProposals());
   }
 

@@ -51,6 +51,9 @@ public final class FileMatcher {
   /** The unmatched files that are named like copies, during a search of the history. */
   private final Map<Hash, Set<String>> copyPathsByHash = new HashMap<>();
 
+  /** The unmatched directories that this device has published since the previous index. */
+  private final Set<String> forgottenDirectories = new HashSet<>();
+
   /** Whether the recorded permissions are those of these files. A copy may have lost them. */
   private final boolean isOriginalRoot;
 
@@ -69,6 +72,16 @@ public final class FileMatcher {
 
   /** Compares the file of {@code entry} with the live versions, and with what it last showed. */
   public Step.@Nullable Match findMatch(Entry entry) {
+    Step.Match match = findBestMatch(entry);
+    // Only the rest of the replay shows whether a permission is lifted, or not merged yet.
+    return match != null
+            && replay.isHidingVersions()
+            && findLiftedBits(entry.path(), match.file()) != 0
+        ? null
+        : match;
+  }
+
+  private Step.@Nullable Match findBestMatch(Entry entry) {
     LocalFile file = entry.local();
     if (file == null || !file.hasUnknownBase() || index.isProjecting(entry.path())) {
       return null;
@@ -97,11 +110,38 @@ public final class FileMatcher {
         : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
   }
 
-  /** The capture of a chmod needs the version from the history, and not only its dot. */
+  /** A chmod on either side needs the version from the history, and not only its dot. */
   private static boolean mayHaveNewRestriction(Entry entry, LocalFile file) {
-    return file.snapshot().stat().permissions().isOwnerOnly()
-        && !entry.getLive().isEmpty()
-        && !entry.view().getPermissions().isOwnerOnly();
+    Permissions live = entry.view().getPermissions();
+    return !entry.getLive().isEmpty()
+        && !live.keepLocalRestrictions(file.snapshot().stat().permissions(), live).equals(live);
+  }
+
+  /**
+   * Returns the permissions that the file of {@code row} has kept from its version, and that this
+   * lacks now.
+   */
+  private int findLiftedBits(String path, LocalFile row) {
+    Version version = row.version();
+    ShownVersion.Flags flags = version == null ? null : records.getTable().findFlags(path, version);
+    return version == null || flags == null
+        ? 0
+        : flags.syncedPermissions().bits()
+            & row.snapshot().stat().permissions().bits()
+            & ~version.item().permissions().bits();
+  }
+
+  /**
+   * Gives {@code row} the permissions that have been lifted since its record, so that the installer
+   * removes them. The index must have every record that the previous one had.
+   */
+  private LocalFile deferLift(String path, LocalFile row) {
+    int liftedBits = findLiftedBits(path, row);
+    return liftedBits == 0 || !index.getKnowledge().containsAll(records.getKnowledge())
+        ? row
+        : row.withShownPermissions(
+            Permissions.of(
+                Objects.requireNonNull(row.version()).item().permissions().bits() | liftedBits));
   }
 
   /** Matches a file in a whole copy with its former row, which needs no history. */
@@ -183,6 +223,14 @@ public final class FileMatcher {
     }
   }
 
+  /** Reports a record of this device that has had {@code path}, before its matches are searched. */
+  public void addOwnRecord(String path, Dot dot) {
+    LocalFile file = records.getKnowledge().containsDot(dot) ? null : index.getEntry(path).local();
+    if (file != null && file.isDirectory() && file.hasUnknownBase()) {
+      forgottenDirectories.add(path);
+    }
+  }
+
   /** Reports each entry before a search of the history. */
   public void addEntry(Entry entry) {
     LocalFile file = entry.local();
@@ -257,12 +305,14 @@ public final class FileMatcher {
     Version moved =
         target.getLive().stream().filter(live -> live.dot().equals(dot)).findAny().orElseThrow();
     return new Step.Match(
-        LocalFile.ofView(
-                LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target.path())),
-                selectVersion(target.view(), moved),
-                moved,
-                applyRecordedPermissions(entry.path(), file.snapshot(), moved),
-                file.diskName())
+        deferLift(
+                entry.path(),
+                LocalFile.ofView(
+                    LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target.path())),
+                    selectVersion(target.view(), moved),
+                    moved,
+                    applyRecordedPermissions(entry.path(), file.snapshot(), moved),
+                    file.diskName()))
             .deferRestriction(Permissions.DEFAULT),
         !file.isDirectory() && (file.isRemoved() || !lacksPermissions(file, moved)));
   }
@@ -317,6 +367,7 @@ public final class FileMatcher {
   private boolean isUnrecordedEntry(Entry entry, Version version) {
     return (version.item() instanceof Item.Directory
             || index.getMoves().rebuildLookups().wasVacated(entry.path()))
+        && !forgottenDirectories.contains(entry.path())
         && index.getMetadata().hasKeptLog()
         && index.getMetadata().isRebuilding()
         && records.getTable().isComplete()
@@ -436,7 +487,7 @@ public final class FileMatcher {
     LocalFile file = Objects.requireNonNull(entry.local());
     Snapshot snapshot = applyRecordedPermissions(entry.path(), file.snapshot(), version);
     return new Step.Match(
-        LocalFile.ofView(copy, view, version, snapshot, file.diskName()),
+        deferLift(entry.path(), LocalFile.ofView(copy, view, version, snapshot, file.diskName())),
         // A directory's listing can be stale.
         (!file.isDirectory() || file.isRemoved())
             && version != null

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import no.flette.core.Chain;
@@ -36,6 +35,12 @@ import org.slf4j.LoggerFactory;
 
 /** Visits the merged versions of the retained log and of the base checkpoints. Merges nothing. */
 public final class HistorySearch {
+  /** Receives each version, with each path that may show it. */
+  public interface VersionListener {
+    /** {@code view} is that of the node of {@code record}, which has saved or kept the version. */
+    void onVersion(String path, PathView view, LiveRecord record);
+  }
+
   /**
    * After this many incomplete searches any version may be missing, as if it was collected. A
    * search during an outage does not count.
@@ -46,7 +51,7 @@ public final class HistorySearch {
   private final FolderIndex index;
   private final LogSearch search;
   private final BooleanSupplier isNeeded;
-  private final BiConsumer<String, PathView> onVersion;
+  private final VersionListener listener;
 
   /** The unmatched paths that files have moved to. A second pass visits their versions there. */
   private final Map<FileId, Set<String>> movedPathsById = new HashMap<>();
@@ -58,23 +63,15 @@ public final class HistorySearch {
   private long startMillis = Long.MIN_VALUE;
   private int countedFailureCount;
 
-  /**
-   * Creates a search that ends early once {@code isNeeded} is false.
-   *
-   * @param onVersion receives each version, as the view of its node, with each path that may show
-   *     it
-   */
+  /** Creates a search that ends early once {@code isNeeded} is false. */
   public HistorySearch(
-      FolderContext context,
-      LogSearch search,
-      BooleanSupplier isNeeded,
-      BiConsumer<String, PathView> onVersion) {
+      FolderContext context, LogSearch search, BooleanSupplier isNeeded, VersionListener listener) {
 
     this.context = context;
     this.index = context.index();
     this.search = search;
     this.isNeeded = isNeeded;
-    this.onVersion = onVersion;
+    this.listener = listener;
   }
 
   /**
@@ -207,7 +204,8 @@ public final class HistorySearch {
     Version version = record.findVersion();
     if (version != null) {
       Version shown = version.withPermissions(Link.combinePermissions(List.of(chain.link())));
-      listShownPaths(chain).forEach(path -> onVersion.accept(path, createView(path, chain, shown)));
+      listShownPaths(chain)
+          .forEach(path -> listener.onVersion(path, createView(path, chain, shown), record));
     }
   }
 

@@ -169,8 +169,10 @@ public final class UnrecordedRenames {
   /**
    * Reports the source and target of each unambiguous rename after the second pass. Returns whether
    * there was one.
+   *
+   * @param historyStartMillis the time before which records may have been collected
    */
-  public boolean visitMoves(MoveListener listener) {
+  public boolean visitMoves(MoveListener listener, long historyStartMillis) {
     List<Rename> likely = matchCountsByRename.keySet().stream().filter(this::isLikely).toList();
     List<Rename> candidates =
         likely.stream().filter(rename -> likely.stream().noneMatch(rename::isPartOf)).toList();
@@ -180,10 +182,25 @@ public final class UnrecordedRenames {
           && isSource(index.getEntry(rename.source().path()))
           && canMove(rename)) {
         hasRename = true;
-        reportMove(rename, listener);
+        if (mayBeSuperseded(rename.source(), historyStartMillis)) {
+          // Its files are matched as outdated ones, and so follow the later rename.
+          rebuild.matcher().addMove(rename.source().recordedPath(), rename.targetPath());
+        } else {
+          reportMove(rename, listener);
+        }
       }
     }
     return hasRename;
+  }
+
+  /**
+   * Returns whether this device may have published the rename after its backup, in a record that is
+   * collected, and the directory has been renamed since.
+   */
+  private boolean mayBeSuperseded(Source source, long historyStartMillis) {
+    return !source.path().equals(source.recordedPath())
+        && index.getMetadata().hasLaterRecords()
+        && historyStartMillis > records.getModifiedMillis();
   }
 
   private void reportMove(Rename rename, MoveListener listener) {

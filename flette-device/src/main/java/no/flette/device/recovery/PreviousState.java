@@ -112,9 +112,7 @@ public record PreviousState(PreviousIndex index, List<KeyValueStore.Row> ignoreR
   private static Entry undoQueuedRestriction(Entry entry) {
     LocalFile row = entry.local();
     if (row == null
-        || row.view().nodes().stream()
-            .flatMap(node -> node.records().stream())
-            .noneMatch(record -> record.dot().isProvisional())
+        || !ShownVersion.hasQueuedRecord(row)
         || !row.view().getPermissions().isOwnerOnly()) {
       return entry;
     }

@@ -22,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dot null if the path is empty or its file is not published; {@code snapshot} then too
  * @param isUnread whether an application may have loaded an earlier version, and not this one
+ * @param syncedPermissions the permissions that the file had from its published version
  */
 public record ShownVersion(
-    String path, Kind kind, @Nullable Dot dot, @Nullable Snapshot snapshot, boolean isUnread) {
+    String path,
+    Kind kind,
+    @Nullable Dot dot,
+    @Nullable Snapshot snapshot,
+    boolean isUnread,
+    Permissions syncedPermissions) {
   /** The path hash, the replica ID, the counter and the tag. */
   static final int RECORD_BYTES = 28;
 
@@ -35,7 +41,8 @@ public record ShownVersion(
   // The flags, which are XORed into the tag. The low 4 bits are the file's permissions.
   private static final int HAS_FLAGS = 1 << 4;
   private static final int IS_UNREAD = 1 << 5;
-  private static final int FLAG_BIT_COUNT = 6;
+  private static final int SYNCED_PERMISSIONS_SHIFT = 6;
+  private static final int FLAG_BIT_COUNT = 9;
 
   /** No replica has the ID 0. */
   private static final Dot WITHHELD_DOT = new Dot(0, 1);
@@ -48,11 +55,11 @@ public record ShownVersion(
   static final ShownVersion COMPLETE_ROOT = new ShownVersion("", Kind.SHOWN, null, null);
 
   public ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable Snapshot snapshot) {
-    this(path, kind, dot, snapshot, false);
+    this(path, kind, dot, snapshot, false, Permissions.DEFAULT);
   }
 
-  /** The recorded {@code permissions} of a file, and {@link ShownVersion#isUnread}. */
-  public record Flags(Permissions permissions, boolean isUnread) {}
+  /** The recorded {@code permissions} of a file, and the other flags of its record. */
+  public record Flags(Permissions permissions, boolean isUnread, Permissions syncedPermissions) {}
 
   /** The relation of a file to the dot of its record. */
   public enum Kind {
@@ -92,7 +99,8 @@ public record ShownVersion(
     Kind kind =
         hasQueuedMove(entry, local) ? Kind.MOVED : local.isRemoved() ? Kind.REMOVED : Kind.SHOWN;
     if (!dot.isProvisional()) {
-      return new ShownVersion(path, kind, dot, local.snapshot(), isUnread);
+      return new ShownVersion(
+          path, kind, dot, local.snapshot(), isUnread, getSyncedPermissions(local));
     }
     return entry.nodes().stream()
         .filter(node -> local.view().findNode(node.id()) != null)
@@ -103,8 +111,29 @@ public record ShownVersion(
         .filter(Objects::nonNull)
         .findFirst()
         .map(base ->
-            new ShownVersion(path, kind, base.dot(), Snapshot.ofItem(base.item()), isUnread))
+            new ShownVersion(
+                path,
+                kind,
+                base.dot(),
+                Snapshot.ofItem(base.item()),
+                isUnread,
+                Permissions.DEFAULT))
         .orElse(absent);
+  }
+
+  /** A queued operation may be the source of a permission, and may never be published. */
+  private static Permissions getSyncedPermissions(LocalFile local) {
+    return local.version() == null || hasQueuedRecord(local)
+        ? Permissions.DEFAULT
+        : Permissions.of(
+            local.version().item().permissions().bits()
+                & local.snapshot().stat().permissions().bits());
+  }
+
+  static boolean hasQueuedRecord(LocalFile local) {
+    return local.view().nodes().stream()
+        .flatMap(node -> node.records().stream())
+        .anyMatch(record -> record.dot().isProvisional());
   }
 
   /** A choice among the versions of a conflict also queues a KEEP, but at a published path. */
@@ -155,7 +184,10 @@ public record ShownVersion(
             ^ computeTag(
                 path, Objects.requireNonNull(dot), Objects.requireNonNull(snapshot), kind.tagInput);
     return bits >>> FLAG_BIT_COUNT == 0 && (bits & HAS_FLAGS) != 0
-        ? new Flags(Permissions.of((int) bits & (HAS_FLAGS - 1)), (bits & IS_UNREAD) != 0)
+        ? new Flags(
+            Permissions.of((int) bits & (HAS_FLAGS - 1)),
+            (bits & IS_UNREAD) != 0,
+            Permissions.of((int) bits >> SYNCED_PERMISSIONS_SHIFT))
         : null;
   }
 
@@ -168,6 +200,7 @@ public record ShownVersion(
   private int encodeFlags() {
     return HAS_FLAGS
         | (isUnread ? IS_UNREAD : 0)
+        | (syncedPermissions.bits() << SYNCED_PERMISSIONS_SHIFT)
         | Objects.requireNonNull(snapshot).stat().permissions().bits();
   }
 

@@ -15,11 +15,12 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
-import no.flette.testkit.ExpectedFailure;
+import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The working copy of {@code gamma} is replaced by a copy, with or without its index. */
@@ -40,6 +41,26 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     syncAfterDelay();
     assertEverywhere(
         Map.of("Final/plan", "edited plan", "Final/section", "section", "minutes", "edited notes"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editAfterARestoredHomeFollowsAColleaguesRename(boolean isRestricted) throws IOException {
+    runCommands("write Draft/plan plan && write Draft/section section && write notes notes");
+    gamma.getNode().crashNode();
+    FileBackup files = new FileBackup(gamma.getDisk());
+    SimulatedNode.Snapshot state = gamma.getNode().takeSnapshot();
+    gamma.startProcess();
+    syncAfterDelay();
+    gamma.getNode().restoreStores(state);
+    restoreRoot(gamma, files);
+    runCommandsWithoutSync(
+        "write Draft/plan edit && write notes draft; alpha mv Draft Final && alpha mv notes minutes"
+            + (isRestricted ? "; alpha restrict minutes" : ""));
+    gamma.startProcess();
+    syncAfterDelay();
+    assertEverywhere(Map.of("Final/plan", "edit", "Final/section", "section", "minutes", "draft"));
+    assertThat(isOwnerOnly(alpha, "minutes")).isEqualTo(isRestricted);
   }
 
   @ParameterizedTest
@@ -111,14 +132,44 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
         .isEqualTo(alpha.listEntries().get(path).permissions());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "write tool text; executable tool, alpha unrestrict tool, tool",
+    "write tool text; restrict tool, alpha unrestrict tool, tool",
+    "write tool/a text; restrict tool, alpha unrestrict tool, tool",
+    "write tool text; restrict tool, alpha mv tool moved; alpha unrestrict moved, moved",
+    "write tool text; restrict tool, alpha unrestrict tool; alpha write tool edit, tool"
+  })
+  void colleaguesRemovalOfAPermissionIsInstalled(String setup, String commands, String path)
+      throws IOException {
+    runCommands(setup);
+    runChmodDuringCopy(commands, "tool");
+    for (SimulatedDevice device : cluster.getDevices()) {
+      assertThat(device.listEntries().get(path).permissions())
+          .as("permissions of %s on %s", path, device)
+          .isEqualTo(Permissions.DEFAULT);
+    }
+  }
+
+  /** The rebuild merges the version long before its restriction. */
   @Test
-  @ExpectedFailure(messagePart = "permissions of tool")
-  void colleaguesRemovalOfAPermissionIsInstalled() throws IOException {
-    runCommands("write tool text; executable tool");
-    runChmodDuringCopy("alpha unrestrict tool", "tool");
-    assertThat(gamma.listEntries().get("tool").permissions())
-        .as("permissions of tool")
-        .isEqualTo(Permissions.DEFAULT);
+  void restoredFileStaysRestrictedDuringTheReplay() throws IOException {
+    runCommands("write fees text");
+    for (int index = 0; index < 150; index++) {
+      writeAndSync(alpha, "notes", "text " + index);
+    }
+    runCommands("restrict fees");
+    FileBackup files = new FileBackup(gamma.getDisk());
+    runCommands("write later text");
+    gamma.getNode().crashNode();
+    files.replaceRoot(gamma.getDisk());
+    cluster.getWorld().getNetwork().limitConnections(gamma.getNode(), 1 << 10);
+    gamma.startProcess();
+
+    assertThat(
+            cluster.getWorld().runUntil(() -> !isOwnerOnly(gamma, "fees"), Duration.ofMinutes(5)))
+        .as("whether the restriction was lifted")
+        .isFalse();
   }
 
   @Test

@@ -238,14 +238,18 @@ public record LocalFile(
         || snapshot.stat().permissions().isOwnerOnly()) {
       return this;
     }
-    Permissions permissions =
-        Permissions.of(version.item().permissions().bits() & ~Permissions.OWNER_ONLY);
+    return withShownPermissions(
+        Permissions.of(version.item().permissions().bits() & ~Permissions.OWNER_ONLY));
+  }
+
+  /** Returns this file as if its versions had been installed with {@code permissions}. */
+  public LocalFile withShownPermissions(Permissions permissions) {
     UnaryOperator<Version> update = shown -> shown.withPermissions(permissions);
     List<NodeView> nodes =
         mapList(
             view.nodes(),
             node -> node.withContents(mapList(node.versions(), update), node.records()));
-    return withView(new PathView(nodes), update.apply(version));
+    return withView(new PathView(nodes), version == null ? null : update.apply(version));
   }
 
   public LocalFile withCopy(@Nullable Copy newCopy) {
