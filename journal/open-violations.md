@@ -33,7 +33,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 
 | Harm | Bug | Expected failure |
 |---|---|---|
-| Loss | [A reset that leaves the logs of an unflushed index](bugs/start-over-with-damaged-index-empties-folder.md) | `start_over_with_damaged_index_empties_folder.py`, in group `race` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
 | Loss | A23: [a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
@@ -49,7 +48,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [A user's `chmod` of a copy that has the original's time is missed](bugs/claim-lifts-read-only-of-new-file.md) | `claim_lifts_chmod_of_copy.py --kept-time` |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |
 | Wrong | U72: a deleted empty directory returns after a lost index | None; seed 99516 on d659c3eb |
-| Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | None; seven [seeds](#simulator) |
+| Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | `EmptiedRootScenarioTest#deletesOfMost*`; seven [seeds](#simulator) |
 | Wrong | A file that replaces a directory and is deleted within 1 s returns | None |
 | Wrong | Without inode numbers, a renamed and emptied directory is taken for another | None |
 | Wrong | U36: a conflict with the replaced version after a power loss | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` has that symptom; the run's own cause is not traced |
@@ -57,25 +56,20 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | U32, U33, U35: a file is missing or has an earlier name while a rename races | None |
 | Wrong | A device that is catching up shows an overwritten version after racing renames | None |
 | Wrong | [The simulator's open seeds](#simulator). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | None |
-| Wrong | [A copied root keeps a permission that a colleague has removed](bugs/copied-home-misses-colleagues-chmod.md) | `CopiedRootScenarioTest#colleaguesRemovalOf*` |
-| Wrong | [A restored home keeps a replaced file owner-only](bugs/recoveries-in-sequence.md), probably for the same reason | None: seed 1068 of `RecoveryPropertyScenarioTest` |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
-| Wrong | A backup from within 1 s of a directory's rename reverts a later rename | None |
+| Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
 | Wrong | [`--remove-new` leaves a selection, and an exchanged file's pin, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAnExchangedFile` |
-| Wrong, perhaps caused | After a restored disk image with a large queued import, 3 deleted files returned and 3 conflict copies appeared, in one loaded run on 09fd2354. Not traced. | `disk_image_repeats_large_import.py`, still in the group `long` |
 | Hang | U31: a busy device is minutes behind | None |
 | Hang | [Deletes wait for the hashing after a join, and changes for a saturated disk](bugs/backlog-misses-deadline.md) | None |
-| Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | None |
+| Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | `SlowRebuildScenarioTest#deleteIsPublished*` |
 | Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
 
 Leads, which are not confirmed:
 
 - The soak profiles `office` (seed 7103), `renames` (7102) and `harsh` (7101) ran on overloaded cores and lost no acknowledged version. The history lacked 14 saves that were overwritten 4 to 18 s later.
 - A rename while a folder is archived or unshared is published as a copy.
-- The page's "Publish withheld files" also publishes paths that it does not list.
 - A restart during the merge of a forgotten checkpoint has no test.
-- `ForgottenOperations` drops evidence beyond 200,000 paths.
 - An upgrade from ccf68664 without `state/` gave another tree in 6 of 16 random folders, each case once.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
 - `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived. One further run, at a load average of 300, passed. Its queue dropped 2,219 of 7,314 packets, so a TCP backoff beyond the 10 s is the guess.
@@ -356,7 +350,7 @@ These are open, and have no test but their seed, on d67ab647 unless the row name
 | 62256 on d659c3eb | P6 | Without inode numbers or exact birth times, a stopped device's user renames a directory and empties it, and empties an unindexed sibling. The device takes that sibling for the new name, so a colleague's new entries move there. |
 | 63674 on d659c3eb | P2 | A file replaces a directory and is deleted within 1 s. Its delayed copy is published, and its delete settles again. A colleague's rename of the parent meanwhile installs the version as a conflict copy, and the delete is never published. |
 | 67836 on d659c3eb | I10 | A cloned device with a new selection restores a backup without timestamps. A replaced version, under the old name of a directory that was renamed twice, is published as a new file. Why the rebuild does not match it is not traced. |
-| 73050 on d659c3eb | P5 | A backup is taken between a directory's rename and its capture, and restored after its publication. A colleague renames the directory again during the rebuild, which then publishes the first rename a second time and so reverts the colleague's. |
+| 73050 on d659c3eb | P5 | A backup is taken between a directory's rename and its capture, and restored after its publication. A colleague renames the directory again during the rebuild, which then publishes the first rename a second time and so reverts the colleague's. [Fixed in a scenario](bugs/backup-repeats-uncaptured-rename.md); the seed was not replayed. |
 | 73203 on d659c3eb | I10 | After a loss of index and journal inside an install, among concurrent renames of a directory, a conflict copy and a displaced file are published as new files. Not traced further. |
 | 85430 on d659c3eb | P2 | After two rollbacks, a document is locked for 2 ms and saved 0.8 s later. The save is based on an earlier loaded version, and so conflicts with the one that it overwrote. Not traced further. |
 | 87165 on d659c3eb | P2 | Probably the oracle, like 31271: a delete removes a file's rename, so an offline edit is under its own name. |

@@ -23,6 +23,7 @@ Refusing `/tmp/...` and `/media/...`: both are common anchored rules.
 
 **Remains.** A rule with another device's root, such as `/data/x/Payroll`, is a valid anchored rule on a device whose root is not named `x`. Only its author's device reports it.
 Applying each suffix of such a rule was rejected: `/data/raw/*.csv` would silently ignore every top-level table until `data` exists.
+`UndecidableCaseScenarioTest.ruleWithAnotherRoot*` shows that the other devices have the same evidence for both meanings.
 
 **Cost.** Not measured.
 

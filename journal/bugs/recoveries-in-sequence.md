@@ -15,9 +15,9 @@ The tests of a lost queue, run with a rebuild, found three more. They are in `Co
 |---|---|---|
 | A file that was put back after its queued delete, between a copy and the first start, was deleted. | It matched the version that the delete replaces. | The rebuild records the paths that queued operations had vacated. A first attempt took every unrecorded file for a new one, and revived the files of a backup that had read them before their delete. |
 | A file that was installed just before the copy returned after its delete was collected. | Its row was not written yet. | The rebuild keeps the rows of interrupted installs. |
-| A rename that was not captured before the copy gets both names. | Without inode numbers it equals a duplicated file whose original the copy lacks. | Open. Both files are kept. |
+| A rename that was not captured before the copy gets both names. | Without inode numbers it equals a duplicated file whose original the copy lacks. | Open. Both files are kept. `UndecidableCaseScenarioTest.renameBeforeACopy*` shows the equal evidence for a stopped daemon. A running one has marked the row as removed, but publishing that delete was rejected: a backup can have the mark of a file that has returned since. |
 
-**Open.** Of seeds 1001 to 1200, run without checkpoints, 1068 fails: a restored home keeps a file owner-only after a colleague has replaced it by a readable one. It was not traced.
+Of seeds 1001 to 1200, run without checkpoints, 1068 failed: a restored home [kept a lifted restriction](copied-home-misses-colleagues-chmod.md).
 
 **Cost.** Not measured.
 

@@ -16,6 +16,8 @@ that time would be withheld, and deleted elsewhere.
 **Cost.** One more watcher while a directory is withheld, a watch for each of its subdirectories, and one pass over the index for each batch of new files with several links.
 
 **Open.** A file that is created there and moved out before its event is handled, or during a stop, looks like any new file.
+`UndecidableCaseScenarioTest.moveOutOfAWithheld*` shows that a save by a rename outside the directory leaves the same evidence. Equal times of file and directory would show only the last such move.
+The one safe outcome is to withhold every file that was created while a withheld directory changed. That was rejected, because ordinary new files would stay unsynced with no failed wait.
 
 **Tests.** `WithheldEntryScenarioTest`: `recentFile*`, `syncedEntryReturns*`, `changesInAWithheld*`, and the expected failure `fileThatIsCreatedAndMovedOut*`.
 The simulated disk counts no links, so only `saved_file_leaves_withheld_directory.py link` shows that half.

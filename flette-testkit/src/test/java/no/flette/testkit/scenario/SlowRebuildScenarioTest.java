@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +99,16 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
     gamma.startProcess();
     finishRebuild();
     assertEverywhere(expected);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "condition within 60 s")
+  void deleteIsPublishedDuringTheHashing() throws IOException {
+    gamma.startProcess();
+    runFor(15);
+    gamma.getDisk().deleteFile("a/deleted");
+
+    waitUntil(() -> !alpha.listEntries().containsKey("a/deleted"));
   }
 
   private void writeExpected(String path, String text) throws IOException {

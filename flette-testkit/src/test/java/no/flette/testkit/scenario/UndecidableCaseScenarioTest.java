@@ -492,6 +492,67 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
    * Runs each history on a new cluster after {@code setup}. Both must end as {@code chosen}
    * expects.
    */
+  /** The later change in the withheld directory replaces the time of the move. */
+  @Test
+  void moveOutOfAWithheldDirectoryDuringAStopEqualsASaveByRename() throws IOException {
+    compareHistories(
+        () -> {
+          writeAndSync(alpha, ".fletteignore", "Payroll/\n");
+          writeAndSync(beta, "Payroll/march", "march");
+          alpha.getDisk().deleteFile(".fletteignore");
+          syncAfterDelay();
+          beta.getNode().crashNode();
+        },
+        new UserHistory(() -> moveNewFileAndStart("bonus.tmp"), "bonus=bonus"),
+        new UserHistory(() -> moveNewFileAndStart("Payroll/bonus")));
+  }
+
+  private void moveNewFileAndStart(String source) throws IOException {
+    beta.writeText(source, "bonus");
+    beta.getDisk().renamePath(source, "bonus");
+    runFor(5);
+    beta.writeText("Payroll/april", "april");
+    beta.getDisk().syncAll();
+    beta.startProcess();
+  }
+
+  /** One user will create {@code data/x/Payroll}; the other has the folder at {@code /data/x}. */
+  @Test
+  void ruleWithAnotherRootEqualsAnAnchoredRule() throws IOException {
+    Action save = () -> beta.writeText("Payroll/form", "form");
+    String rules = ".fletteignore=/data/x/Payroll/";
+    compareHistories(
+        () -> writeAndSync(alpha, ".fletteignore", "/data/x/Payroll/"),
+        new UserHistory(save, rules, "Payroll/form=form"),
+        new UserHistory(save, rules));
+  }
+
+  @Test
+  void renameBeforeACopyEqualsADuplicateWhoseOriginalTheCopyLacks() throws IOException {
+    compareHistories(
+        () -> {
+          writeFiles(alpha, Map.of("plan", "plan", "notes", "notes"));
+          runFor(10);
+          beta.getNode().crashNode();
+        },
+        new UserHistory(() -> copyRootAndStart(false), "notes=notes", "plan=plan", "site=plan"),
+        new UserHistory(() -> copyRootAndStart(true), "notes=notes", "site=plan"));
+  }
+
+  private void copyRootAndStart(boolean isRename) throws IOException {
+    // The simulated disks share their inode numbers, so each history takes one.
+    beta.writeText(isRename ? "unused" : "site", "plan");
+    if (isRename) {
+      beta.getDisk().deleteFile("unused");
+      beta.getDisk().renamePath("plan", "site");
+    }
+    backup = new TreeMap<>(BackupScenarioTest.readFiles(beta));
+    backup.remove("plan");
+    beta.getDisk().replaceRoot();
+    restoreBackup("");
+    beta.startProcess();
+  }
+
   private void compareHistories(Action setup, UserHistory chosen, UserHistory other)
       throws IOException {
     assertThat(other.expectedFiles()).isNotEqualTo(chosen.expectedFiles());
