@@ -171,6 +171,7 @@ class SqliteStoreTest extends KeyValueStoreContract {
 
   /** Opens a store from the given logs and returns its row count. */
   private int recoverLogs(String name, byte[] firstLog, byte[] secondLog) throws IOException {
+    getFactory().openStore(name).close();
     Files.write(getStoreDirectory().resolve(name + ".db-log0"), firstLog);
     Files.write(getStoreDirectory().resolve(name + ".db-log1"), secondLog);
     try (KeyValueStore recovered = getFactory().openStore(name)) {
