@@ -488,10 +488,6 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
             "b=second"));
   }
 
-  /**
-   * Runs each history on a new cluster after {@code setup}. Both must end as {@code chosen}
-   * expects.
-   */
   /** The later change in the withheld directory replaces the time of the move. */
   @Test
   void moveOutOfAWithheldDirectoryDuringAStopEqualsASaveByRename() throws IOException {
@@ -553,6 +549,10 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
     beta.startProcess();
   }
 
+  /**
+   * Runs each history on a new cluster after {@code setup}. Both must end as {@code chosen}
+   * expects.
+   */
   private void compareHistories(Action setup, UserHistory chosen, UserHistory other)
       throws IOException {
     assertThat(other.expectedFiles()).isNotEqualTo(chosen.expectedFiles());
