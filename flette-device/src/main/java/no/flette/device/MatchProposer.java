@@ -65,7 +65,7 @@ final class MatchProposer {
             this::needsSearch,
             (path, view, record) -> {
               if (record.author().equals(context.deviceName())) {
-                rebuild.matcher().addOwnRecord(path, record.dot());
+                rebuild.matcher().addOwnRecord(record);
               }
               edits.addVersion(path, view);
               rebuild.matcher().findMovedCopies(view, movedCopiesByPath::put);

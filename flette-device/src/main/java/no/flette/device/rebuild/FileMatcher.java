@@ -14,6 +14,7 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.LiveRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathView;
 import no.flette.core.Permissions;
@@ -223,9 +224,15 @@ public final class FileMatcher {
     }
   }
 
-  /** Reports a record of this device that has had {@code path}, before its matches are searched. */
-  public void addOwnRecord(String path, Dot dot) {
-    LocalFile file = records.getKnowledge().containsDot(dot) ? null : index.getEntry(path).local();
+  /** Reports a record of this device, before the matches of its version are searched. */
+  public void addOwnRecord(LiveRecord record) {
+    // This run publishes the queue of the previous index, which that does not know either.
+    boolean isForgotten =
+        index.getMetadata().hasLaterRecords()
+            ? !records.getKnowledge().containsDot(record.dot())
+            : index.getMetadata().getForgottenDots().containsDot(record.dot());
+    String path = record.chain().getPath();
+    LocalFile file = isForgotten ? index.getEntry(path).local() : null;
     if (file != null && file.isDirectory() && file.hasUnknownBase()) {
       forgottenDirectories.add(path);
     }
