@@ -312,7 +312,7 @@ Those of 09fd2354 are not traced: 3200456 (P6), 3200771 and 3203517 (P2), 320268
 | 3108508 | [A postponed rename was never examined.](bugs/postponed-rename-is-never-examined.md) | Fixed |
 | 2741226, 2749405, 2749729, 2747468, 3105839, 3106774, 3110148 | [Two faults outlasted their end.](bugs/simulator-faults-outlast-their-end.md) | Fixed in the simulator |
 | 2742188, 2745842, 2749502, 3108303, 3110689, 3110814, 3112717 (P2) | The user deletes most of a small folder, and the index is lost or damaged. The files [are downloaded again](bugs/start-over-empties-folder.md). | Open. The oracle has no exemption. |
-| 2740048, 2747620, 3103052, 3107428 | A delete precedes its new name, because no inode relates them: the file was saved just before its rename, or was restored. | Open |
+| 2740048, 2747620, 3103052, 3107428 | A delete precedes its new name, because no inode relates them: the file was saved just before its rename, or was restored. | [Fixed](bugs/delete-precedes-new-inode.md) if the size and time are equal, as in 2747620. The others are open. |
 | 3103481 | Under invalid rules, a move into the successor of a renamed directory is published as a new file. | Open |
 | 2741824, 3107056, 3112143 | A rename is published as a new file: in a rebuild, across a power loss, or amid two renames of its directory. | Open; the causes are not traced |
 | 3103283 | A published save that stayed in `.flette` as a displaced file is published again after a lost index. Its segment was probably collected. | Open |

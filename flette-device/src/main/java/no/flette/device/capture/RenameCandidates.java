@@ -62,13 +62,15 @@ public final class RenameCandidates {
     static final Comparator<Key> ORDER = FILE_ORDER.thenComparing(Key::path);
 
     static Key of(FileStat stat, String path) {
-      return stat.inode() != 0
-          ? new Key(stat.inode(), 0, 0, path)
-          : new Key(0, stat.size(), stat.modifiedNanos(), path);
+      return stat.inode() != 0 ? new Key(stat.inode(), 0, 0, path) : ofSizeAndTime(stat, path);
+    }
+
+    static Key ofSizeAndTime(FileStat stat, String path) {
+      return new Key(0, stat.size(), stat.modifiedNanos(), path);
     }
   }
 
-  private record CapturedTarget(String path, FileStat stat, long sequence) {}
+  private record CapturedTarget(String path, Snapshot snapshot, long sequence) {}
 
   private final FolderIndex index;
   private final PathTable table;
@@ -80,6 +82,9 @@ public final class RenameCandidates {
 
   /** The tasks that have a {@code LocalChange#newFileStat}. */
   private final NavigableMap<Key, PathTask> targets = new TreeMap<>(Key.ORDER);
+
+  /** The same by size and time, for those that have an inode number and no row. */
+  private final NavigableMap<Key, PathTask> copies = new TreeMap<>(Key.ORDER);
 
   /** The keys in {@link #sources} of each unfinished path. */
   private final Map<String, List<Key>> sourceKeysByPath = new HashMap<>();
@@ -153,6 +158,9 @@ public final class RenameCandidates {
         || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), ""))) {
       task.getChange().newFileStat = stat;
       targets.put(Key.of(stat, task.path), task);
+      if (stat.inode() != 0 && (file == null || file.hasUnknownBase())) {
+        copies.put(Key.ofSizeAndTime(stat, task.path), task);
+      }
     }
   }
 
@@ -162,6 +170,7 @@ public final class RenameCandidates {
     vanishedDirectories.remove(task.path);
     if (task.change != null && task.change.newFileStat != null) {
       targets.remove(Key.of(task.change.newFileStat, task.path));
+      copies.remove(Key.ofSizeAndTime(task.change.newFileStat, task.path));
       task.change.newFileStat = null;
     }
     if (task.change != null) {
@@ -177,11 +186,13 @@ public final class RenameCandidates {
   }
 
   /**
-   * Records that the operation {@code sequence} saves the file with {@code stat} at {@code path}.
+   * Records that the operation {@code sequence} saves the file {@code snapshot} at {@code path}.
    */
-  void addCapturedTarget(String path, FileStat stat, long sequence) {
-    capturedTargets.putLast(Key.of(stat, ""), new CapturedTarget(path, stat, sequence));
-    if (capturedTargets.size() > MAX_CAPTURED_TARGET_COUNT) {
+  void addCapturedTarget(String path, Snapshot snapshot, long sequence) {
+    CapturedTarget target = new CapturedTarget(path, snapshot, sequence);
+    capturedTargets.putLast(Key.of(snapshot.stat(), ""), target);
+    capturedTargets.putLast(Key.ofSizeAndTime(snapshot.stat(), ""), target);
+    while (capturedTargets.size() > 2 * MAX_CAPTURED_TARGET_COUNT) {
       capturedTargets.pollFirstEntry();
     }
   }
@@ -190,7 +201,7 @@ public final class RenameCandidates {
   public void addQueuedTarget(NodeOperation save) {
     for (String path : index.listLocalPaths(save.getNode())) {
       LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
-      addCapturedTarget(path, row.snapshot().stat(), save.sequence());
+      addCapturedTarget(path, row.snapshot(), save.sequence());
     }
   }
 
@@ -204,10 +215,43 @@ public final class RenameCandidates {
             Stream.ofNullable(capturedTargets.get(Key.of(stat, "")))
                 .filter(target ->
                     !target.path().equals(entry.path())
-                        && !RenameSource.isReusedInode(stat, target.stat())))
+                        && !RenameSource.isReusedInode(stat, target.snapshot().stat())))
         .map(CapturedTarget::sequence)
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns the new files with the size and time of the deleted file of {@code entry}, unless their
+   * bytes differ. A restore or a remount gives a renamed file another inode.
+   */
+  Stream<PathTask> streamCopies(Entry entry) {
+    Snapshot deleted = findNonemptyFile(entry);
+    return deleted == null
+        ? Stream.empty()
+        : streamMatches(copies, Key.ofSizeAndTime(deleted.stat(), ""))
+            .filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
+            .filter(task ->
+                task.getChange().modifiedHash == null
+                    || task.getChange().modifiedHash.equals(deleted.hash()));
+  }
+
+  /** Returns the operation that has last saved such a file. */
+  Stream<Long> streamCapturedCopies(Entry entry) {
+    Snapshot deleted = findNonemptyFile(entry);
+    return deleted == null
+        ? Stream.empty()
+        : Stream.ofNullable(capturedTargets.get(Key.ofSizeAndTime(deleted.stat(), "")))
+            .filter(target ->
+                !target.path().equals(entry.path()) && target.snapshot().hasContentOf(deleted))
+            .map(CapturedTarget::sequence);
+  }
+
+  private static @Nullable Snapshot findNonemptyFile(Entry entry) {
+    LocalFile row = entry.local();
+    return row != null && row.snapshot().isFile() && row.snapshot().stat().size() > 0
+        ? row.snapshot()
+        : null;
   }
 
   private Stream<FileStat> streamSourceStats(String path) {
@@ -243,7 +287,7 @@ public final class RenameCandidates {
     if (sources.isEmpty()) {
       return Stream.empty(); // An import asks three times per file.
     }
-    return streamMatches(sources, stat)
+    return streamMatches(sources, Key.of(stat, ""))
         .filter(source -> !source.path().equals(path))
         .sorted(Comparator.comparing(RenameSource::path, orderByLikelihood(path)));
   }
@@ -270,7 +314,7 @@ public final class RenameCandidates {
   List<PathTask> listTargets(String path, FileStat stat) {
     return stat.type() == FileStat.Type.DIRECTORY
         ? List.of()
-        : streamMatches(targets, stat)
+        : streamMatches(targets, Key.of(stat, ""))
             .filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
             .filter(task ->
                 !RenameSource.isReusedInode(
@@ -509,8 +553,7 @@ public final class RenameCandidates {
     return entry.local() == null ? null : entry.local().snapshot().stat();
   }
 
-  private static <T> Stream<T> streamMatches(NavigableMap<Key, T> candidates, FileStat stat) {
-    Key first = Key.of(stat, "");
+  private static <T> Stream<T> streamMatches(NavigableMap<Key, T> candidates, Key first) {
     Stream.Builder<T> matches = Stream.builder();
     int matchCount = 0;
     // A stream of the tail would first count its entries.

@@ -9,6 +9,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,35 @@ class DeleteOrderScenarioTest extends BaseScenarioTest {
     assertThroughout(() -> assertThat(alpha.listEntries()).isNotEmpty());
     syncAfterDelay();
     assertThat(alpha.listEntries()).containsOnlyKeys("plan.md");
+  }
+
+  /** A restore or a remount has given the renamed file another inode. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteAwaitsANewNameWithItsSizeAndTime(boolean hasInvalidRules) throws IOException {
+    String text = HexFormat.of().formatHex(createRandomBytes(100_000, 1));
+    writeAndSync(alpha, "plan.txt", text);
+    runFor(5);
+    if (hasInvalidRules) {
+      beta.writeText(".fletteignore", "Payroll\\*\n");
+      runFor(5);
+    }
+    setPaused(beta, !hasInvalidRules);
+    cluster.getWorld().getNetwork().limitUplink(beta.getNode(), 50_000);
+    long modifiedNanos = beta.getDisk().statPath("plan.txt").modifiedNanos();
+    beta.writeText("final.txt", text);
+    try (FileHandle file = beta.getDisk().openFile("final.txt", OpenMode.READ_WRITE)) {
+      file.setAttributes(modifiedNanos, file.getStat().permissions());
+    }
+    beta.getDisk().deleteFile("plan.txt");
+
+    Runnable assertVisible = () -> assertThat(containsText(gamma, text)).as("is visible").isTrue();
+    assertThroughout(assertVisible);
+    setPaused(beta, false);
+    beta.writeText(".fletteignore", "Payroll");
+    assertThroughout(assertVisible);
+    syncAfterDelay();
+    assertThat(gamma.listEntries()).containsOnlyKeys(".fletteignore", "final.txt");
   }
 
   @Test
