@@ -51,7 +51,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | `EmptiedRootScenarioTest#deletesOfMost*`; seven [seeds](#simulator) |
 | Wrong | A file that replaces a directory and is deleted within 1 s returns | None |
 | Wrong | Without inode numbers, a renamed and emptied directory is taken for another | None |
-| Wrong | U36: a conflict with the replaced version after a power loss | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` has that symptom; the run's own cause is not traced |
+| Wrong | The rest of U36: a reload and a save just before a power loss give a conflict with the replaced version | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` |
 | Wrong | U29: a rename keeps the version before an uncaptured save | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
 | Wrong | U32, U33, U35: a file is missing or has an earlier name while a rename races | None |
 | Wrong | A device that is catching up shows an overwritten version after racing renames | None |
@@ -243,7 +243,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U33 | Wrong | Third long run: a delete undid the renames of a file and its directory. Three devices showed the deleted content under the file's first name for 0.4 s, before a concurrent edit replaced it. `MoveView.isDeletedWithRename` should prevent that move. The plan with lost indexes showed it again on d659c3eb, without a directory's rename. | None; two cases | Open. [Directed scenarios](tree-model.md#attempts-at-the-remaining-returns) did not reproduce it. |
 | U34 | Wrong | The history lists an expired version of a renamed file once more, under its renamer's name. | `HistoryLookupScenarioTest#renameFromBeforeTheRetention*` | Fixed: [cause](bugs/history-shows-generated-home-path.md) |
 | U35 | Wrong | Fourth long run: a file and its directory were renamed, and the directory was deleted. A device that was behind saved the file under its new name. That save appeared on every device under the file's earlier name. | None; one case | Open. Why the save lacked the rename's link is not traced. [Directed scenarios](tree-model.md#attempts-at-the-remaining-returns) did not reproduce it. |
-| U36 | Wrong | Fourth long run: a version arrived just before a power loss. After the restart, a save of the open document replaced it on disk, but was published as a conflict with it. | None; one case | Open, not traced |
+| U36 | Wrong | Fourth long run: a version arrived just before a power loss. After the restart, a save of the open document replaced it on disk, but was published as a conflict with it. | `LockGapScenarioTest#saveAfterAPowerLoss*` | [Fixed](bugs/unrecorded-install-taken-for-save.md) for a save after the restart. Open for one just before the power loss. |
 | U40 | Wrong | Seed 29950 on 2d053e98, and 21267 and 70600 on d659c3eb: `mv D F`, a colleague's concurrent `mkdir D/new`, and `rm -r F` on a third device. A surviving edit of `F/new/file` ends in `D/new`, because only the nearest descendant names an implied directory. In 37440 on d659c3eb, an action below that implied directory has saved it under the earlier name before the edit arrives. In 88721, a concurrent SAVE of the directory probably outlives its delete, with the earlier name. | `UndoneDeleteScenarioTest#editBelowAnEarlierSubdirectory*` | [Fixed](bugs/edit-ends-under-former-directory-name.md) for the first sequence. 37440 and 88721 were not replayed. |
 | U41 | Wrong | Seed 32115: a directory is deleted within the clock tick of its install, and a new one gets its inode and birth time. | `ReplacedDirectoryScenarioTest#directoryThatIsDeletedAtItsArrival*` | Fixed for ticks of up to 10 ms: [record](bugs/directory-reuses-birth-time.md) |
 | U42 | Loss | Seed 300233: a restore destroys the queued save of `mv draft final`, and both files are deleted. | `IgnoredOverwriteScenarioTest#overwrittenFileStaysIfARestore*` | [Fixed](bugs/destroyed-save-deletes-its-sources.md) |

@@ -225,9 +225,18 @@ public final class UnreadVersions {
    */
   boolean isOverwrittenBeforeBoot(String path) {
     LocalFile row = context.index().getEntry(path).getMain();
+    String diskPath = context.index().getDiskPath(path);
     return row != null
-        && (isOverwrittenBeforeBoot(context.index().getDiskPath(path), List.of(row))
+        && ((isOverwrittenBeforeBoot(diskPath, List.of(row))
+                && isOverwrittenBeforeBoot(diskPath, listUnrecordedInstalls(path)))
             || isAbsentDocument(path));
+  }
+
+  private List<LocalFile> listUnrecordedInstalls(String path) {
+    return context.index().getJournal().listIntents().stream()
+        .filter(intent -> intent.path().equals(path))
+        .flatMap(intent -> Stream.ofNullable(intent.next()))
+        .toList();
   }
 
   /** Returns whether {@code path} has one of the lockless types, and no file. Blocking. */

@@ -36,6 +36,29 @@ class LockGapScenarioTest extends BaseScenarioTest {
     assertSaveConflictsWith("second");
   }
 
+  /** The index has not recorded the install, so the file differs from its row as after a save. */
+  @Test
+  void saveAfterAPowerLossReplacesTheVersionThatWasBeingInstalled() throws IOException {
+    writeAndSync(beta, LOCK_PATH, "lock");
+    beta.getDisk().runDurably(() -> beta.getDisk().deleteFile(LOCK_PATH));
+    runFor(10);
+    alpha.writeText(PATH, "second");
+    waitUntil(() -> containsText(beta, "second"));
+    beta.getDisk().syncAll();
+    beta.getNode().losePower();
+    runFor(5);
+    beta.startProcess();
+    runFor(5);
+
+    beta.writeText(LOCK_PATH, "lock");
+    runFor(1);
+    beta.writeText(PATH, "third");
+    runFor(2);
+    beta.getDisk().deleteFile(LOCK_PATH);
+
+    assertEverywhere(Map.of(PATH, "third"));
+  }
+
   @Test
   void versionThatArrivesInAGapOfTheLockFileIsHeld() throws IOException {
     writeAndSync(beta, LOCK_PATH, "lock");
