@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import no.flette.device.journal.RecoveryJournal;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** {@code gamma} reads a backlog over a slow link, while {@code alpha} saves (P5). */
@@ -50,6 +51,29 @@ class CatchUpScenarioTest extends BaseScenarioTest {
 
     waitUntil(() -> containsText(alpha, "fourth"));
     finishCatchUp();
+  }
+
+  /** The directory's own record in the checkpoint outranks the chain of the new version. */
+  @Test
+  @ExpectedFailure(messagePart = "the earlier name is shown")
+  void newDeviceNeverShowsTheEarlierNameOfARenamedDirectory() throws IOException {
+    gamma.getNode().wipeDisks();
+    writeExpected("Draft/plan", "plan");
+    writeBacklog();
+    runFor(200);
+    alpha.getDisk().renamePath("Draft", "Final");
+    for (int index = 0; index < 100; index++) {
+      writeExpected("later/" + HexFormat.of().formatHex(createRandomBytes(120, index)), "");
+    }
+
+    startOnSlowLink();
+    writeExpected("Final/new", "created");
+    waitUntil(() -> containsText(gamma, "created"));
+
+    for (int step = 0; step < 2000 && !containsText(gamma, "plan"); step++) {
+      cluster.getWorld().runFor(Duration.ofMillis(200));
+      assertThat(gamma.getDisk().statPath("Draft")).as("the earlier name is shown").isNull();
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,22 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     gamma.startProcess();
 
     assertEverywhere(Map.of("d/file", "only copy"));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "Deleted")
+  void emptyDirectoryWhoseDeleteIsCollectedDoesNotReturnWithoutAJournal() throws IOException {
+    alpha.getDisk().createDirectory("Deleted");
+    writeAndSync(alpha, "kept", "kept");
+    runFor(5);
+    gamma.wipeIndexAndJournal();
+    alpha.getDisk().deleteRecursively("Deleted");
+    runFor(120);
+
+    gamma.startProcess();
+    runFor(120);
+
+    assertThat(alpha.listEntries()).containsOnlyKeys("kept");
   }
 
   @Test

@@ -280,6 +280,23 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "Sibling/new")
+  void emptyDirectoryIsNotTakenForItsSiblingWithoutInodesAndBirthTimes() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    beta.getDisk().setTimestampTick(Duration.ofSeconds(1));
+    alpha.getDisk().createDirectory("D");
+    syncAfterDelay();
+    beta.getNode().crashNode();
+    beta.getDisk().createDirectory("Parent");
+    beta.getDisk().renamePath("D", "Parent/D");
+    beta.getDisk().createDirectory("Sibling");
+    alpha.writeText("D/new", "concurrent");
+
+    resumeDevices();
+    assertThat(gamma.readAllTexts()).containsValue("concurrent").doesNotContainKey("Sibling/new");
+  }
+
+  @Test
   void copyBesideADirectoryStaysInItsRenamedParentIfBothNamesAreUsedAgain() throws IOException {
     setPaused(beta, true);
     beta.getDisk().createDirectories("D/e");

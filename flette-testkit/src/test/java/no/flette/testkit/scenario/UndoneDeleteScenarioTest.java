@@ -119,6 +119,32 @@ class UndoneDeleteScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("F/kept", "kept"));
   }
 
+  /** The KEEP of a version names its dot, so it is published after that version's SAVE. */
+  @Test
+  @ExpectedFailure(messagePart = "the deleted version has returned")
+  void deleteOfAPartlyPublishedRenameIsNotUndoneByItsRemainder() throws IOException {
+    writeFiles(alpha, Map.of("D/a", "first", "D/b", "other"));
+    runFor(5);
+    setPaused(alpha, true);
+    alpha.writeText("D/a", "second");
+    runFor(5);
+    alpha.getDisk().renamePath("D", "F");
+    beta.getDisk().deleteRecursively("D");
+    runFor(5);
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 20_000);
+    setPaused(alpha, false);
+    waitUntil(() -> beta.listEntries().containsKey("F/a") && containsText(beta, "second"));
+    alpha.getNode().crashNode();
+    runFor(5);
+    beta.getDisk().deleteRecursively("F");
+    runFor(10);
+
+    alpha.startProcess();
+    syncAfterDelay();
+
+    assertThat(containsText(gamma, "second")).as("the deleted version has returned").isFalse();
+  }
+
   @Test
   void editBelowAnEarlierSubdirectorySurvivesADeleteUnderTheNewName() throws IOException {
     writeAndSync(alpha, "D/old", "old");
