@@ -379,8 +379,7 @@ public record CaptureSteps(
     }
     commitAction(action, task.lane, task.getChange().generation, draft.content(), dependencies);
     if (!action.getSavedDots().isEmpty()) {
-      renameCandidates.addCapturedTarget(
-          task.path, draft.snapshot(), queue.getNextSequence() - 1);
+      renameCandidates.addCapturedTarget(task.path, draft.snapshot(), queue.getNextSequence() - 1);
     }
   }
 

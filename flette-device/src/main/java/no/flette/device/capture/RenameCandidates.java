@@ -239,12 +239,15 @@ public final class RenameCandidates {
   /** Returns the operation that has last saved such a file. */
   Stream<Long> streamCapturedCopies(Entry entry) {
     Snapshot deleted = findNonemptyFile(entry);
-    return deleted == null
+    if (deleted == null) {
+      return Stream.empty();
+    }
+    CapturedTarget copy = capturedTargets.get(Key.ofSizeAndTime(deleted.stat(), ""));
+    return copy == null
+            || copy.path().equals(entry.path())
+            || !copy.snapshot().hasContentOf(deleted)
         ? Stream.empty()
-        : Stream.ofNullable(capturedTargets.get(Key.ofSizeAndTime(deleted.stat(), "")))
-            .filter(target ->
-                !target.path().equals(entry.path()) && target.snapshot().hasContentOf(deleted))
-            .map(CapturedTarget::sequence);
+        : Stream.of(copy.sequence());
   }
 
   private static @Nullable Snapshot findNonemptyFile(Entry entry) {
