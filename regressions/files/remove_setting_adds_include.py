@@ -25,7 +25,7 @@ def test_remove_setting(cluster, laptop, desktop):
     if IS_CONTROL:
         laptop.run_command("folder", "selection", "remove", "a", "Scans")
     else:
-        laptop.call_api("POST", "folder/selection", path="Scans", synced="true")
+        laptop.call_api("POST", "folder/selection/remove", path="Scans")
     write_file(desktop.root / "Scans/north.e57", b"scan")
     cluster.wait_for_sync()
     selection = json.loads(laptop.run_command("folder", "selection", "list", "a", "--json").stdout)
