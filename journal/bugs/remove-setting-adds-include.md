@@ -10,4 +10,8 @@
 
 **In 045537e3.** Not run.
 
-**Fix.** Open.
+**Fix.** The button sends `POST folder/selection/remove`, which does what `folder selection remove` does. The script sends that request too.
+
+**Cost.** None, by the code.
+
+**Test.** `page.test.js`, "an undo offers to sync a directory", and the script.

@@ -673,8 +673,11 @@ test("an undo offers to sync a directory that is turned off, and counts what rem
   await page.getByText("Gamle: restored 122 items").waitFor();
   await waitUntil(() => runOnDevice("d001", "status").includes("of which 120 are still deleted"));
   await page.getByText("turned off for Gamle").waitFor({ state: "detached" });
+  runOnDevice("d000", "folder", "selection", "add", "Maler", "--include=Gamle");
   await page.getByRole("button", { name: "Remove this setting" }).click();
   await page.getByText("turned off for Borte").waitFor({ state: "detached" });
+  assert.doesNotMatch(runOnDevice("d000", "folder", "selection", "list", "Maler"), /Borte/);
+  runOnDevice("d000", "folder", "selection", "clear", "Maler");
   await clickLink(FOLDER);
 });
 

@@ -317,7 +317,7 @@ function createFolderState(name, folder, badge, peakCount) {
           "warning",
           `Syncing is turned off for ${path}, which does not exist.`,
           createButton("Remove this setting", () =>
-            sendRequest("POST", "folder/selection", { folder: name, path, synced: "true" }),
+            sendRequest("POST", "folder/selection/remove", { folder: name, path }),
           ),
         ),
       ),

@@ -148,6 +148,7 @@ public record DeviceNode(
                 new FolderPath(request.getParameter("folder"), request.getParameter("path"))));
     routes.put("POST reload", reloader);
     routes.put("POST folder/selection", reloader::selectDirectory);
+    routes.put("POST folder/selection/remove", reloader::removeSelectedPath);
     if (isSuspended) {
       routes.put(
           "POST files/free",

@@ -59,6 +59,12 @@ final class SettingsReloader implements LocalApiServer.Handler {
     return handleRequest(request);
   }
 
+  synchronized ApiMessages.ReloadResult removeSelectedPath(ApiRequest request) throws IOException {
+    SelectionEditor.openFolder(home, request.getParameter("folder"))
+        .writeRemoval(request.getParameter("path"));
+    return handleRequest(request);
+  }
+
   @Override
   public synchronized ApiMessages.ReloadResult handleRequest(ApiRequest request)
       throws IOException {

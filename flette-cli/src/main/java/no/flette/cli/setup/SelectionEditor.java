@@ -53,6 +53,13 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
             home, folderName, current -> current.withDirectory(directory, isSynced));
   }
 
+  /** Like {@link #writeDirectory}, for the removal of the include or exclude {@code path}. */
+  public void writeRemoval(String path) throws IOException {
+    var _ =
+        DeviceSettings.changeSelection(
+            home, folderName, current -> current.withoutPaths(List.of(path)));
+  }
+
   private Selection changeSelection(UnaryOperator<Selection> change) throws IOException {
     Selection changed = DeviceSettings.replaceSelection(home, folderName, change);
     new DeviceClient(home).reloadSettings();
