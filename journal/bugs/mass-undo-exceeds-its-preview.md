@@ -11,4 +11,8 @@ so they cannot be unticked. "Restore 130 files" then restores 150. The notice co
 
 **In 045537e3.** Not run. Its undo did not follow a renamed directory.
 
-**Fix.** Open.
+**Fix.** A deleted file is looked up below the nearest directory that predates its delete, wherever that is now.
+
+**Cost.** One lookup per missing ancestor of each deleted file. Files that a user copies to the old name of a renamed directory do not end the notice. Derived from the code.
+
+**Test.** `MassUndoScopeScenarioTest#previewListsAFile*`, and the script.

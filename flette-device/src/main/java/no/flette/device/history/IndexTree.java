@@ -84,6 +84,28 @@ record IndexTree(FolderIndex index) implements CurrentTree {
         PathKeys.getName(path));
   }
 
+  /**
+   * Returns the present path of what had the home path {@code directory} at {@code timeMillis}.
+   * That follows its nearest ancestor from that time, whichever directories have taken the names.
+   */
+  String followFormerDirectory(String directory, long timeMillis) {
+    if (directory.isEmpty()) {
+      return directory;
+    }
+    return streamHomeNodes(directory)
+        .filter(node -> node.state().isDirectory())
+        .filter(node ->
+            node.state().records().stream()
+                .flatMap(record -> Stream.ofNullable(record.findVersion()))
+                .anyMatch(version -> version.timeMillis() <= timeMillis))
+        .map(StoredNode::path)
+        .findFirst()
+        .orElseGet(() ->
+            PathKeys.joinPath(
+                followFormerDirectory(PathKeys.getParent(directory), timeMillis),
+                PathKeys.getName(directory)));
+  }
+
   private @Nullable String findCreatedDirectory(String homePath) {
     return streamHomeNodes(homePath)
         .filter(node -> node.state().isDirectory())

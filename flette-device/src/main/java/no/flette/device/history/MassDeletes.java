@@ -283,7 +283,6 @@ public final class MassDeletes {
   }
 
   private CompletableFuture<Void> visitMissingFiles(DeleteGroup group, Predicate<String> visitor) {
-    IndexTree tree = new IndexTree(index);
     return index
         .getDeleteTable()
         .visitDeletes(
@@ -291,9 +290,23 @@ public final class MassDeletes {
             delete ->
                 !delete.isFile()
                     || !group.containsDelete(delete.device(), delete.dot(), delete.timeMillis())
-                    || index.getEntry(delete.path()).isLive()
-                    || index.getEntry(tree.followDirectory(delete.originalPath())).isLive()
+                    || hasReturned(delete)
                     || visitor.test(delete.path()));
+  }
+
+  /** A file at the path of {@code delete} is unrelated if that directory has been renamed since. */
+  private boolean hasReturned(DeletedPath delete) {
+    IndexTree tree = new IndexTree(index);
+    String homePath = delete.originalPath();
+    String followedPath = tree.followDirectory(homePath);
+    if (!followedPath.equals(delete.path()) && index.getEntry(followedPath).isLive()) {
+      return true;
+    }
+    String directory =
+        tree.followFormerDirectory(PathKeys.getParent(homePath), delete.timeMillis());
+    String path = PathKeys.joinPath(directory, PathKeys.getName(homePath));
+    return index.getEntry(path).isLive()
+        || (path.equals(homePath) && index.getEntry(delete.path()).isLive());
   }
 
   private Stream<DeleteGroup> streamGroups() {

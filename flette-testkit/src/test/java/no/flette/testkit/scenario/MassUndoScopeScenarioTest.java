@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,5 +59,18 @@ class MassUndoScopeScenarioTest extends BaseHistoryScenarioTest {
       restorePath(beta, "P/S", new HistoryApi.Time(timeMillis, true, false));
       assertEverywhere(expected);
     }
+  }
+
+  @Test
+  void previewListsAFileWhosePathANewDirectoryHas() throws IOException {
+    for (int index = 0; index < SHEET_COUNT; index++) {
+      alpha.writeText("P/S/" + index, "sheet " + index);
+    }
+    writeAndSync(alpha, "P/R/plan", "p");
+    runCommands("rm P/S && rm P/R; beta mv P Q; beta write P/R/plan other");
+    long timeMillis = alpha.getProgram().listMassDeletes().getFirst().restoreTimeMillis();
+
+    assertThat(alpha.awaitResult(() -> getHistory(alpha).previewUndo(timeMillis)).fileCount())
+        .isEqualTo(SHEET_COUNT + 1);
   }
 }
