@@ -12,4 +12,8 @@ version by the other, and write it nowhere. It exits with 0, and the current ver
 
 **In 045537e3.** Not run.
 
-**Fix.** Open.
+**Fix.** Every decision about a path's main file asks `Entry.showsContentOnceFetched`, which for an absent file names the version that a download would install.
+
+**Cost.** None, by the code.
+
+**Test.** `OnDemandRestoreScenarioTest#formerConflictGetsBoth*`, and the script.

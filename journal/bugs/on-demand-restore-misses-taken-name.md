@@ -11,4 +11,8 @@ dialog, lists it as restored, and the run then skips it. A dry run also lists an
 
 **In 045537e3.** Not run.
 
-**Fix.** Open.
+**Fix.** The guard compares [the version that a download would install](on-demand-restore-drops-conflict-version.md).
+
+**Cost.** None, by the code.
+
+**Test.** `OnDemandRestoreScenarioTest#reportsAName*` and `#dryRunListsNoAbsent*`, and the script.

@@ -11,4 +11,8 @@
 
 **In 045537e3.** Not run.
 
-**Fix.** Open.
+**Fix.** The conflict copies of a path are written only after its own name. A path that changes and is reported nonetheless is also listed and counted as restored.
+
+**Cost.** The versions of a conflict are downloaded in two steps. Derived from the code.
+
+**Test.** `RestorePlanScenarioTest#skippedPathGetsNoConflictCopy` and `#dryRunListsAPath*`, and the script.

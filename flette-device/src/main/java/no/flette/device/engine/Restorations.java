@@ -250,8 +250,7 @@ public final class Restorations {
       return isDryRun ? CompletableFuture.completedFuture(false) : fetchAndRetry(entry.path());
     }
     if (version != null
-        && !entry.isConflict()
-        && entry.getLive().stream().anyMatch(version::hasContentOf)
+        && entry.showsContentOnceFetched(version, context.deviceName())
         && entry.view().getPermissions().equals(version.item().permissions())) {
       return CompletableFuture.completedFuture(false);
     }

@@ -668,7 +668,8 @@ final class DeviceUndo {
             context.deviceName(),
             !entry.hasLiveFile()
                 && !restorationsByPath.subMap(entry.path() + "/", entry.path() + "0").isEmpty());
-    for (RestorePlanner.Step step : RestorePlanner.planSteps(former, entry, Set.of())) {
+    for (RestorePlanner.Step step :
+        RestorePlanner.planSteps(former, entry, Set.of(), context.deviceName())) {
       if (others.stream().noneMatch(step.version()::hasContentOf)) {
         isChanged =
             replaceUndone(

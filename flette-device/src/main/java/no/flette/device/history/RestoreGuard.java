@@ -300,11 +300,11 @@ final class RestoreGuard {
     }
   }
 
-  private static boolean hasOtherContent(Entry entry, List<Version> versions) {
-    LocalFile main = entry.getMain();
-    return main != null
-        && !main.isDirectory()
-        && versions.stream().noneMatch(version -> main.snapshot().hasContentOf(version.item()));
+  private boolean hasOtherContent(Entry entry, List<Version> versions) {
+    return (entry.getMain() != null || context.filter().isAbsentOnDemand(entry))
+        && !entry.isDirectoryOnceFetched()
+        && versions.stream()
+            .noneMatch(version -> entry.showsContentOnceFetched(version, context.deviceName()));
   }
 
   private boolean isSameFile(FileId present, Version version) {

@@ -28,7 +28,8 @@ final class RestorePlanner {
    *
    * @param takenPaths the paths of other restored entries, such as an edited conflict copy
    */
-  static List<Step> planSteps(Projection former, Entry current, Set<String> takenPaths) {
+  static List<Step> planSteps(
+      Projection former, Entry current, Set<String> takenPaths, String deviceName) {
     List<Version> versions = new ArrayList<>();
     if (former.main() != null && !former.isDirectory()) {
       versions.add(former.main().version());
@@ -37,10 +38,9 @@ final class RestorePlanner {
     List<Step> steps = new ArrayList<>(versions.size());
     if (!versions.isEmpty() && !former.isDirectory() && !current.isDirectoryOnceFetched()) {
       // A version that has the name now keeps it, or its sibling would replace it.
-      LocalFile main = current.getMain();
       Version named =
           versions.stream()
-              .filter(version -> main != null && main.snapshot().hasContentOf(version.item()))
+              .filter(version -> current.showsContentOnceFetched(version, deviceName))
               .findFirst()
               .orElse(versions.getFirst());
       versions.remove(named);
@@ -60,12 +60,11 @@ final class RestorePlanner {
   }
 
   /** Returns whether a conflict of {@code current} has a later version that no step replaces. */
-  static boolean leavesLaterVersion(List<Version> former, Entry current) {
-    LocalFile main = current.getMain();
+  static boolean leavesLaterVersion(List<Version> former, Entry current, String deviceName) {
     return current.isConflict()
         && current.getLive().stream()
             .filter(live -> !(live.item() instanceof Item.Directory))
-            .filter(live -> main == null || !main.snapshot().hasContentOf(live.item()))
+            .filter(live -> !current.showsContentOnceFetched(live, deviceName))
             .anyMatch(live -> former.stream().noneMatch(live::hasContentOf));
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -445,21 +446,54 @@ final class RestoreRun implements HistoryApi.Restore {
       }
       return isChanged;
     }
-    for (RestorePlanner.Step step : RestorePlanner.planSteps(former, current, markedPaths)) {
-      targetListener.accept(step.path());
-      RestorePlanner.Step allowed =
-          new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);
-      isChanged =
-          ensureParent(step.path())
-              .thenCompose(_ -> writeFile(allowed))
-              .thenCombine(isChanged, Boolean::logicalOr);
+    List<RestorePlanner.Step> steps =
+        RestorePlanner.planSteps(former, current, markedPaths, deviceName);
+    steps.forEach(step -> targetListener.accept(step.path()));
+    // A path whose own name is skipped gets no conflict copies either.
+    for (RestorePlanner.Step step : SmallLists.filterList(steps, RestorePlanner.Step::mayReplace)) {
+      isChanged = writeStep(step).thenCombine(isChanged, Boolean::logicalOr);
     }
-    return movedFiles != null && RestorePlanner.leavesLaterVersion(versions, current)
-        ? isChanged.thenCompose(_ ->
-            CompletableFuture.failedFuture(
-                new IOException(
-                    "a later version is still in conflict with the restored one; resolve that")))
-        : isChanged;
+    boolean leavesLaterVersion =
+        movedFiles != null && RestorePlanner.leavesLaterVersion(versions, current, deviceName);
+    return isChanged.thenCompose(isMainChanged ->
+        writeCopies(
+            path,
+            SmallLists.filterList(steps, step -> !step.mayReplace()),
+            isMainChanged,
+            leavesLaterVersion));
+  }
+
+  /** A path that fails after a change counts both as restored and as skipped. */
+  private CompletableFuture<Boolean> writeCopies(
+      String path,
+      List<RestorePlanner.Step> copies,
+      boolean isMainChanged,
+      boolean leavesLaterVersion) {
+    List<CompletableFuture<Boolean>> writes = SmallLists.mapList(copies, this::writeStep);
+    return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+        .handle((_, error) -> Optional.ofNullable(error))
+        .thenCompose(error -> {
+          boolean isChanged =
+              isMainChanged
+                  || writes.stream()
+                      .anyMatch(write -> !write.isCompletedExceptionally() && write.resultNow());
+          if (error.isEmpty() && !leavesLaterVersion) {
+            return completedFuture(isChanged);
+          } else if (isChanged) {
+            totalCount++;
+            countPath(path, true, false);
+          }
+          return CompletableFuture.failedFuture(
+              error.orElseGet(() ->
+                  new IOException(
+                      "a later version is still in conflict with the restored one; resolve that")));
+        });
+  }
+
+  private CompletableFuture<Boolean> writeStep(RestorePlanner.Step step) {
+    RestorePlanner.Step allowed =
+        new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);
+    return ensureParent(step.path()).thenCompose(_ -> writeFile(allowed));
   }
 
   private CompletableFuture<Boolean> writeFile(RestorePlanner.Step step) {

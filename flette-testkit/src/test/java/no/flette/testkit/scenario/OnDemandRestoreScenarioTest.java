@@ -8,6 +8,8 @@ import java.util.Map;
 import no.flette.device.history.HistoryApi;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Beta restores and undoes files that it has not fetched. */
 class OnDemandRestoreScenarioTest extends BaseOnDemandScenarioTest {
@@ -31,6 +33,43 @@ class OnDemandRestoreScenarioTest extends BaseOnDemandScenarioTest {
 
     syncAfterDelay();
     assertThat(alpha.readAllTexts()).isEqualTo(Map.of("d/a.dwg", "a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, x", "false, y", "true, x", "true, y"})
+  void formerConflictGetsBothVersionsBack(boolean isUndo, String rejectedText) throws IOException {
+    runCommands("pause; alpha write d/a.dwg y; write d/a.dwg x; resume");
+    HistoryApi.Time time = markTime();
+    runCommands("reject " + rejectedText);
+
+    assertThat(
+            isUndo
+                ? undoGamma(beta, time.timeMillis(), false).counts().skipped()
+                : restorePath(beta, "d", time).skippedCount())
+        .isZero();
+
+    syncAfterDelay();
+    assertThat(alpha.readAllTexts().values()).containsExactlyInAnyOrder("x", "y");
+  }
+
+  @Test
+  void dryRunListsNoAbsentConflictThatIsUnchanged() throws IOException {
+    runCommands("pause; alpha write d/a.dwg y; write d/a.dwg x; resume");
+    HistoryApi.Time time = new HistoryApi.Time(markTime().timeMillis(), false, false, false, true);
+
+    assertThat(restorePath(beta, "d", time).planned()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void reportsANameThatAnAbsentFileHasTaken(boolean isMissingOnly, boolean isDryRun)
+      throws IOException {
+    runCommands("rm d/a.dwg; write d/b.dwg b; mv d/b.dwg d/a.dwg");
+    HistoryApi.Time time = new HistoryApi.Time(timeMillis, isMissingOnly, false, false, isDryRun);
+
+    assertThat(restorePath(beta, "d", time).skipped())
+        .extracting(HistoryApi.SkippedPath::path)
+        .containsExactly("d/a.dwg");
   }
 
   @Test

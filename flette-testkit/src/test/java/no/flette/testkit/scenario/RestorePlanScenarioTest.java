@@ -183,6 +183,29 @@ class RestorePlanScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   @Test
+  void dryRunListsAPathThatChangesAndIsReported() throws IOException {
+    long timeMillis = markFormerTree().timeMillis();
+    runCommands("pause; beta write A/a.dwg y; write A/a.dwg x; resume");
+
+    RestoreStatus preview =
+        restorePath(alpha, "", new HistoryApi.Time(timeMillis, false, false, true, true));
+
+    assertThat(preview.planned()).containsExactly(new HistoryApi.PlannedChange("A/a.dwg", false));
+    assertThat(preview.skippedCount()).isOne();
+  }
+
+  @Test
+  void skippedPathGetsNoConflictCopy() throws IOException {
+    runCommands("write D/d d; pause; beta write D/a.dwg y; write D/a.dwg x; resume");
+    HistoryApi.Source time = markTime();
+    runCommands("reject y; rm D/a.dwg; write D/b.dwg b; mv D/b.dwg D/a.dwg");
+
+    assertThat(restorePath(alpha, "", time).skippedCount()).isOne();
+
+    assertEverywhere(Map.of("D/d", "d", "D/a.dwg", "b"));
+  }
+
+  @Test
   void fileInPlaceOfADirectoryIsReported() throws IOException {
     HistoryApi.Source time = markFormerTree();
     runCommands("rm B; write B x");

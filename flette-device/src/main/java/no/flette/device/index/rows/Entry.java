@@ -13,6 +13,7 @@ import no.flette.core.PathView;
 import no.flette.core.PlacedNode;
 import no.flette.core.Projection;
 import no.flette.core.SegmentMerge;
+import no.flette.core.Sibling;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,18 @@ public record Entry(
   /** Returns the local file, unless it is a copy that belongs to another path. */
   public @Nullable LocalFile getMain() {
     return local != null && local.copy() == null ? local : null;
+  }
+
+  /** Returns whether the main file has the content of {@code version}, or would by a download. */
+  public boolean showsContentOnceFetched(Version version, String deviceName) {
+    if (local != null) {
+      return local.copy() == null && local.snapshot().hasContentOf(version.item());
+    }
+    Sibling main =
+        hasLiveFile()
+            ? Projection.projectVersions(getLive(), deviceName, childCount > 0).main()
+            : null;
+    return main != null && main.version().hasContentOf(version);
   }
 
   /** Returns whether the working copy has a directory here, or would get one by a download. */
