@@ -10,6 +10,8 @@ with 0. A warning says that the backup ends at the first run, although it has a 
 **Cause.** `BackupSearch.selectHistory` removes the partial runs, and then accepts the last remaining one for any later time. `BackupRestoreCommand.selectArchive` checks for
 a gap only if an archive precedes the time. 045537e3 has the same selection.
 
-**Fix.** Open.
+**Fix.** The last complete run stands in only for a time after all runs. Any other time needs a complete run from then on.
 
-**Tests.** `regressions/load/backup_restore_misses_changes_before_incomplete_run.py`
+**Cost.** From the code: such a restore needs `--allow-partial` even if nothing had changed.
+
+**Tests.** `MilestoneScenarioTest#timeBetweenTheLastCompleteRun*`; `regressions/load/backup_restore_misses_changes_before_incomplete_run.py`

@@ -51,8 +51,9 @@ public final class BackupSearch implements LogSearch {
   }
 
   /**
-   * Selects the first run at or after {@code timeMillis} whose log has no gap, or else the last
-   * run. Fails if changes before that time may be missing, unless {@code allowsPartialView}.
+   * Selects the first run at or after {@code timeMillis} whose log has no gap, or the last one for
+   * a time after all runs. Fails if changes before that time may be missing, unless {@code
+   * allowsPartialView}.
    */
   public static BackupSearch selectHistory(
       Scheduler scheduler, BackupCatalog catalog, long timeMillis, boolean allowsPartialView)
@@ -64,8 +65,9 @@ public final class BackupSearch implements LogSearch {
       throw new IOException(
           "the backup of folder '%s' has no complete run".formatted(catalog.getFolderName()));
     }
+    boolean followsAllRuns = catalog.runs.stream().allMatch(run -> run.timeMillis() < timeMillis);
     for (Run run : runs) {
-      if ((run.timeMillis() >= timeMillis || run.equals(runs.getLast()))
+      if ((run.timeMillis() >= timeMillis || (followsAllRuns && run.equals(runs.getLast())))
           && !run.isPartial()
           && BackupCatalog.collectBaseDots(selectBases(catalog, run, timeMillis, Set.of()))
               .computeUnion(logDots)

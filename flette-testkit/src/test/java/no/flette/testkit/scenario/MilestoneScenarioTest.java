@@ -23,6 +23,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.grid.backup.ArchiveVerifier;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupMilestones;
+import no.flette.grid.backup.BackupSearch;
 import no.flette.grid.backup.BackupVerifier;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.grid.client.GridClient;
@@ -383,6 +384,26 @@ class MilestoneScenarioTest extends BaseMilestoneScenarioTest {
         .extracting(HistoryApi.SkippedPath::path)
         .containsExactlyInAnyOrder(expectedPaths.split(" "));
     assertThat(status.skipped()).allMatch(skipped -> skipped.reason().contains("--milestone"));
+  }
+
+  @Test
+  void timeBetweenTheLastCompleteRunAndTheArchiveIsAGap() throws IOException {
+    saveFile();
+    runBackup();
+    writeAndSync(alpha, "set/plan", "second");
+    runFor(1);
+    long timeMillis = gamma.getEnvironment().clock().getWallMillis();
+    runFor(1);
+    archiveFolder("archive", _ -> true);
+    runBackup();
+
+    assertThatThrownBy(() ->
+            BackupSearch.selectHistory(
+                gamma.getEnvironment().scheduler(),
+                loadBackup(),
+                timeMillis,
+                /* allowsPartialView= */ false))
+        .hasMessageContaining("lacks changes before that time");
   }
 
   @Test
