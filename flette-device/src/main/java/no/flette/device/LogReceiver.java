@@ -124,9 +124,10 @@ final class LogReceiver implements FolderLog.Listener {
 
   @Override
   public Optional<CompletableFuture<DotSet>> resumeCheckpointMerge() {
-    Map<String, LatestDot> latestDots = index.getKnowledgeTable().getLatestDots();
-    if (index.isMergingCheckpoint()
-        && ForgottenSaves.findForgottenDot(context, latestDots) != null) {
+    DotSet vector = index.getStagedCheckpoint().getVector();
+    Map<String, LatestDot> latestDots =
+        vector == null ? Map.of() : index.getKnowledgeTable().getLatestDots(vector);
+    if (ForgottenSaves.findForgottenDot(context, latestDots) != null) {
       // The previous run has not compared its queue with that checkpoint.
       observeLatestDots(latestDots);
       observeSkippedSegments(new ForgottenSegments(List.of(), false));

@@ -78,11 +78,16 @@ public final class KnowledgeTable {
 
   /** Omits the dots of a checkpoint whose merge has failed. */
   public Map<String, LatestDot> getLatestDots() {
+    return getLatestDots(knowledge);
+  }
+
+  /** Returns the latest dots that are in {@code vector}. */
+  public Map<String, LatestDot> getLatestDots(DotSet vector) {
     Map<String, LatestDot> dotsByDevice = new TreeMap<>();
     for (KeyValueStore.Row row : Table.LATEST_DOTS.scanAll(store)) {
       ByteBuffer value = ByteBuffer.wrap(row.value());
       Dot dot = new Dot(value.getLong(), value.getLong());
-      if (knowledge.containsDot(dot)) {
+      if (vector.containsDot(dot)) {
         dotsByDevice.put(Table.readText(row.key(), 1), new LatestDot(dot, value.getLong()));
       }
     }
