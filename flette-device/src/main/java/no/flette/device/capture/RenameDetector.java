@@ -610,7 +610,7 @@ public final class RenameDetector {
                 .filter()
                 .classifyPath(targetPath, index.isLocalDirectory(sources.getFirst().path()))
             == PathFilter.Verdict.IGNORED
-        || !context.writeAccess().isContinuousSince(generation)) {
+        || !context.writeAccess().allowsRename(generation)) {
       return null;
     }
     return new Rename(targetPath, foundPath, diskName, sources, generation);

@@ -39,6 +39,14 @@ public final class WriteAccess {
     return generation >= firstGrantedGeneration;
   }
 
+  /**
+   * Returns false if a change of {@code generation} may date from read-only access, under which the
+   * old name of a renamed file is downloaded again.
+   */
+  public boolean allowsRename(long generation) {
+    return isContinuousSince(generation) || !wasReadOnly();
+  }
+
   /** Runs {@code observer} when the changes of a time without access have been examined. */
   public void setLapseObserver(Runnable observer) {
     onLapseEnded = observer;
@@ -65,7 +73,7 @@ public final class WriteAccess {
 
   /** Reports read-only access. Such a device downloads the files of its queued deletes again. */
   public void clearRetirement() {
-    if (getRetirementMillis() != 0) {
+    if (!wasReadOnly()) {
       settings.putValue(lapseKey, new byte[0]);
       commitSettings();
     }
@@ -117,6 +125,11 @@ public final class WriteAccess {
           });
       firstGrantedGeneration = generations.getCurrent();
     }
+  }
+
+  private boolean wasReadOnly() {
+    byte[] value = settings.getValue(lapseKey);
+    return value != null && value.length == 0;
   }
 
   private void commitSettings() {

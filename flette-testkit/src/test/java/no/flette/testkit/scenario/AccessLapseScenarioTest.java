@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code beta} deletes files offline, and then learns that it has lost write access. */
@@ -57,6 +58,48 @@ class AccessLapseScenarioTest extends BaseSpoolScenarioTest {
     runFor(60);
 
     assertEverywhere(Map.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void renameWithoutAnyAccessIsPublishedAsARename(boolean isRetired, boolean isRestarted)
+      throws IOException {
+    setPaused(beta, false);
+    writeFiles(alpha, Map.of("Draft/plan", "plan", "Draft/deleted", "deleted", "note", "note"));
+    runFor(SETTLE_SECONDS);
+    long wallMillis = alpha.getEnvironment().clock().getWallMillis();
+    changeMembership(edit -> {
+      if (isRetired) {
+        edit.retireFolder(getFolderId(), wallMillis);
+      } else {
+        edit.revokeAccess(beta.getDeviceName(), getFolderId());
+      }
+    });
+    runFor(SETTLE_SECONDS);
+    if (isRestarted) {
+      beta.restartProcess();
+      runFor(SETTLE_SECONDS);
+    }
+    beta.getDisk().renamePath("kept", "renamed");
+    beta.getDisk().renamePath("Draft", "Final");
+    beta.getDisk().renamePath("note", "removed");
+    runFor(3 * SETTLE_SECONDS);
+    beta.getDisk().deleteFile("Final/deleted");
+    beta.getDisk().deleteFile("removed");
+    runFor(3 * SETTLE_SECONDS);
+
+    changeMembership(edit -> {
+      if (isRetired) {
+        edit.cancelRetirement(getFolderId());
+      } else {
+        edit.grantAccess(beta.getDeviceName(), getFolderId(), true);
+      }
+    });
+    runFor(3 * SETTLE_SECONDS);
+
+    assertEverywhere(
+        Map.of(
+            "renamed", "kept", "Final/plan", "plan", "Final/deleted", "deleted", "note", "note"));
   }
 
   @Test
