@@ -27,6 +27,9 @@ final class IndexRebuild {
   /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
   private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
 
+  /** A longer hashing would delay deletes (P5), and so justifies a second search of the history. */
+  private static final Duration EARLY_SEARCH_DELAY = Duration.ofSeconds(10);
+
   private static final Duration HASHING_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration UNREADABLE_POLL_INTERVAL = Duration.ofSeconds(2);
@@ -123,7 +126,11 @@ final class IndexRebuild {
           if (!rebuild.hashing().hasPostponedFiles()) {
             return finishReadRoots().thenApply(_ -> false);
           }
-          rebuild.hashing().finishFirstScan();
+          if (rebuild.hashing().finishFirstScan()) {
+            scheduler.scheduleTask(
+                EARLY_SEARCH_DELAY,
+                () -> scheduler.observeFuture(proposer.matchRemovedFiles(), _ -> {}));
+          }
           postponedFilesFound = new CompletableFuture<>();
           return postponedFilesFound.thenApply(_ -> true);
         });

@@ -7,7 +7,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import no.flette.core.CopyNames;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.FolderIndex;
@@ -24,6 +26,7 @@ import no.flette.device.reconcile.Step;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Futures;
+import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +97,32 @@ final class MatchProposer {
         .thenCompose(_ -> awaitProposals())
         .thenCompose(_ -> matchMovedCopies(movedCopiesByPath))
         .thenRun(() -> movedCopiesByPath.forEach(this::publishCopy));
+  }
+
+  /**
+   * Matches the hashed files at paths that have no live version, while other files are still being
+   * hashed. {@link #matchFiles} would find the same matches first.
+   */
+  CompletableFuture<Long> matchRemovedFiles() {
+    BiConsumer<String, Step.Match> proposeIfRemoved =
+        (path, match) -> {
+          if (rebuild.scope().getPhase(path) == RebuildPhase.HASHING
+              && !match.file().isDirectory()
+              && !CopyNames.hasMarker(PathKeys.getName(path))
+              && !index.getEntry(path).isLive()
+              && !index.isProjecting(path)) {
+            proposeMatch(path, match);
+            if (engine.hasSpareInteractiveCapacity()) {
+              engine.requestInstall(path, Lane.INTERACTIVE);
+            }
+          }
+        };
+    return new HistorySearch(
+            context,
+            search,
+            () -> needsSearch() && index.getMetadata().isHashing(),
+            (path, view) -> rebuild.matcher().findMatches(path, view, proposeIfRemoved))
+        .visitVersions();
   }
 
   /** Proposes and removes the matches of the copies whose owners are known. */

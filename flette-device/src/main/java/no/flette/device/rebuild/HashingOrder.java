@@ -82,9 +82,11 @@ public final class HashingOrder {
     return !uncomparedDirectories.isEmpty() || !currentDirectories.isEmpty();
   }
 
-  /** Reports that a scan has reached every file. */
-  public void finishFirstScan() {
+  /** Reports that a scan has reached every file. Returns false if it was reported before. */
+  public boolean finishFirstScan() {
+    boolean isFirst = !includesCurrentFiles;
     includesCurrentFiles = true;
+    return isFirst;
   }
 
   /** Returns the next directories whose postponed files are due. The caller scans them. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,51 @@ class BacklogDeadlineScenarioTest extends BaseScenarioTest {
     assertThat(gamma.listEntries().keySet())
         .hasSizeLessThan(2000)
         .noneMatch(path -> path.startsWith("old"));
+  }
+
+  /** Only the history has the version of the deleted file. The hashing takes over 60 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesDoNotWaitForTheHashingOfARebuild(boolean isJoin) throws IOException {
+    beta.getNode().crashNode();
+    for (int index = 0; index < 6000; index++) {
+      alpha.writeText("d%d/%d".formatted(index / 100, index), "text " + index);
+    }
+    alpha.writeText("old/deleted", "deleted");
+    alpha.awaitAcknowledged();
+    gamma.awaitSynced();
+    gamma.wipeIndexAndJournal();
+    if (isJoin) {
+      gamma.getDisk().deleteRecursively(".flette");
+    }
+    gamma.writeText("old/new", "new");
+    alpha.getDisk().deleteRecursively("old");
+    alpha.awaitAcknowledged();
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(300), Duration.ofMillis(300)));
+    gamma.startProcess();
+
+    runFor(60);
+
+    assertThat(gamma.getDisk().statPath("old/deleted")).isNull();
+    assertThat(alpha.getDisk().statPath("old/new")).as("published after the hashing").isNull();
+    gamma.awaitSynced();
+    alpha.awaitSynced();
+    assertThat(gamma.readAllTexts())
+        .hasSize(6001)
+        .containsEntry("old/new", "new")
+        .isEqualTo(alpha.readAllTexts());
+  }
+
+  @Test
+  void slowDiskDelaysNoEditBeyondTheDeadline() throws IOException {
+    writeAndSync(alpha, "plan", "original");
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(4)));
+    alpha.writeText("plan", "edit");
+    alpha.awaitAcknowledged();
+
+    runFor(60);
+
+    assertThat(gamma.readText("plan")).isEqualTo("edit");
   }
 
   /** The random names alone need 66 s on this link, so no order lists all of them within 60 s. */
