@@ -329,7 +329,10 @@ public final class Commands {
     }
   }
 
-  /** {@code keepPath} is the name that the version would have if the device synced the path. */
+  /**
+   * Blocking. {@code keepPath} is the name that the version would have if the device synced the
+   * path.
+   */
   private CompletableFuture<Void> resolveUnsyncedConflict(Entry entry, String keepPath)
       throws IOException {
     String path = entry.path();
@@ -339,6 +342,11 @@ public final class Commands {
           path
               + " is not synced on this device, and has not been compared with the grid;"
               + " sync it, or resolve the conflict on another device");
+    } else if (context.getFileSystem().statPath(context.index().getDiskPath(keepPath)) != null) {
+      throw new IOException(
+          keepPath
+              + " on this device is no published version; close it or remove its ignore rule,"
+              + " and try again when it is published");
     }
     Optional<String> problem = context.log().findWriteProblem();
     if (problem.isPresent()) {

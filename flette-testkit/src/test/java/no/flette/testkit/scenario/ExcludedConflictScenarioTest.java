@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import no.flette.device.DeviceApi;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.Selection;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExcludedConflictScenarioTest extends BaseScenarioTest {
   private static final String PATH = "archive/plan";
@@ -81,6 +86,24 @@ class ExcludedConflictScenarioTest extends BaseScenarioTest {
     syncAfterDelay();
     assertThatThrownBy(() -> resolveConflict(beta, PATH, PATH))
         .hasMessageContaining("has not been compared");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToKeepALocalFileThatIsNoVersion(boolean isIgnored) throws IOException {
+    if (isIgnored) {
+      writeAndSync(alpha, ".fletteignore", PATH);
+    }
+    gamma.writeText(PATH, "merged");
+    // An open file is not captured.
+    try (FileHandle _ = gamma.getDisk().openFile(PATH, OpenMode.READ_WRITE)) {
+      runFor(1);
+
+      assertThatThrownBy(() -> resolveConflict(gamma, PATH, PATH))
+          .hasMessageContaining("is no published version");
+    }
+    cluster.awaitSynced();
+    assertThat(alpha.listConflicts()).extracting(DeviceApi.Conflict::path).contains(PATH);
   }
 
   @Test
