@@ -40,21 +40,21 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong, caused | [A bundle that is rewritten in place undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md) | `BundleSaveScenarioTest#saveInPlace*` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
 | Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
-| Wrong | The plan with users and damage, on 0b4be7ca: a directory was deleted while its rename was still being published, and one of its files returned (P4) | None |
+| Wrong | [A file returns if its directory is deleted while a rename of that is being published](bugs/late-keep-undoes-delete.md) | `UndoneDeleteScenarioTest#deleteOfAPartlyPublishedRename*` |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
-| Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` fails on ed65a3c9, and depends on timing |
-| Wrong | V5: a directory has two names during a join | None |
+| Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` failed on ed65a3c9. It passes now, as do 36 directed scenarios. |
+| Wrong | V5: [a directory has its earlier name during a join](bugs/join-shows-earlier-directory-name.md) | `CatchUpScenarioTest#newDeviceNeverShows*` |
 | Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
 | Wrong | [A user's `chmod` of a copy that has the original's time is missed](bugs/claim-lifts-read-only-of-new-file.md) | `claim_lifts_chmod_of_copy.py --kept-time` |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |
-| Wrong | U72: a deleted empty directory returns after a lost index | None; seed 99516 on d659c3eb |
+| Wrong | U72: [a deleted empty directory returns after a lost index and journal](bugs/collected-empty-directory-returns.md) | `CollectedVersionScenarioTest#emptyDirectoryWhoseDelete*` |
 | Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | `EmptiedRootScenarioTest#deletesOfMost*`; seven [seeds](#simulator) |
-| Wrong | A file that replaces a directory and is deleted within 1 s returns | None |
-| Wrong | Without inode numbers, a renamed and emptied directory is taken for another | None |
+| Wrong | A file that replaces a directory and is deleted within 1 s returns | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) in 42 scenarios |
+| Wrong | Without inode numbers and exact birth times, a moved empty directory is taken for a new sibling. Without that guess, no rename of an empty directory would be a move there. | `ReplacedDirectoryScenarioTest#emptyDirectoryIsNotTaken*` |
 | Wrong | The rest of U36: a reload and a save just before a power loss give a conflict with the replaced version | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` |
-| Wrong | U29: a rename keeps the version before an uncaptured save | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
-| Wrong | U32, U33, U35: a file is missing or has an earlier name while a rename races | None |
-| Wrong | A device that is catching up shows an overwritten version after racing renames | None |
+| Wrong | U29: [a rename keeps the version before an uncaptured save](bugs/rename-keeps-overwritten-version.md) | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
+| Wrong | U32, U33, U35: a file is missing or has an earlier name while a rename races | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) |
+| Wrong | A device that is catching up shows an overwritten version after racing renames: the rest of U20 | `TreeModelTest#keptVersionStillConflicts*` |
 | Wrong | [The simulator's open seeds](#simulator). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | None |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
@@ -234,7 +234,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U26 | Wrong | In the same run, a renamed file was briefly at neither name, on devices that were catching up. A new file had taken its old name. | `InstallOrderScenarioTest#renamedVersionsOutlast*` | Fixed: [copies and moved nodes wait too](bugs/departed-file-removed-with-its-directory.md) |
 | U27 | Stall | In the second long run on separate machines, six devices stayed up to 15 minutes behind after a power loss of all 20. | `CausalDeliveryTest#stallChecks*`, `EventLoopTest#deferredBacklogEnds*` | [Three causes](bugs/busy-device-never-catches-up.md) are fixed, and all devices finished the next run. U31 has what remains. |
 | U28 | Wrong | The history listed a kept version of a checkpoint under a generated name. | `PathChangeTest` | Fixed: [the KEEP's path](bugs/history-shows-generated-home-path.md) |
-| U29 | Wrong | A user renames a file or its directory, or deletes its conflict copy, before its last save is captured, as on a full disk or after a restart. That action keeps the version before the save. If colleagues have deleted it, it returns until the save follows: 0.4 to 22 s in the checker's reports. | `UncapturedSaveScenarioTest`, an expected failure | Open. The action could omit the KEEP of a row whose file is known to be modified. |
+| U29 | Wrong | A user renames a file or its directory, or deletes its conflict copy, before its last save is captured, as on a full disk or after a restart. That action keeps the version before the save. If colleagues have deleted it, it returns until the save follows: 0.4 to 22 s in the checker's reports. | `UncapturedSaveScenarioTest`, an expected failure | Open. [An attempt failed](bugs/rename-keeps-overwritten-version.md). |
 | U30 | Lead | In the plan with two wipes, at a load average of 100, a device published KEEPs of three conflict copies after a save by two renames. It had probably captured the 13 ms between them as a delete. The final trees were right. | None | Open. The next run had no report, and no change addresses it. |
 | U31 | Stall | In the long plan, a device with 2 cores, up to 300,000 files and 19 busy colleagues can take minutes to catch up after an outage, and to have its own changes acknowledged. | [The runs](promise-checker.md#the-long-plan-with-real-power-loss) | Open. The machines lost up to a third of their CPU time to other tenants. Of a late device's event loop, 25 to 31% still plans paths, mostly conflicts. The plan with power losses also had late imports. |
 | U32 | Wrong | Third long run: a directory was renamed, and an older version of one of its files returned at the old name. Two devices installed that before the move, so the newer version was at neither name for 0.5 s. | None; one report | Open |
@@ -250,7 +250,7 @@ confirmed cause. Scripts are in `regressions/`.
 | U46 | Wrong | Seed 55063 on d4de4b3c: while `mv d r29` settles, a colleague's `mv d r23` is installed as a copy, and the power fails. The rows of `d` are then duplicates, so `r29` is published as new files beside `r23`. | `RenameIdentityScenarioTest#settlingRename*` | [Fixed](bugs/half-moved-directory-taken-for-duplicate.md) |
 | U70 | Wrong | Seed 66413 of U16: the same, but all files of the directory are installed elsewhere as copies. The rename is then that of a leftover, and publishes them again. | `RenameIdentityScenarioTest#settlingRenameSurvivesTheInstallOfAll*` | Fixed: [installs wait for the capture](bugs/install-overtakes-capture.md) |
 | U71 | Wrong | Seed 19141 on d659c3eb: during a rebuild, a matched file is renamed over an unmatched one, and the power fails. The delete waits for the search of the history, but not for the capture of the new name, and is published first. | `SlowCaptureScenarioTest#deleteInARebuildWaitsForTheCapture*` | Fixed: [record](bugs/timeouts-decide-the-order.md) |
-| U72 | Wrong | Seed 99516 on d659c3eb: a device without inode numbers crashes before it has removed a deleted empty directory, and loses its index. The rebuild publishes the directory as a new one. Why it was not matched was not traced. | The seed only | Open |
+| U72 | Wrong | Seed 99516 on d659c3eb: a device without inode numbers crashes before it has removed a deleted empty directory, and loses its index. The rebuild publishes the directory as a new one. Why it was not matched was not traced. | `CollectedVersionScenarioTest#emptyDirectoryWhoseDelete*` | [Open](bugs/collected-empty-directory-returns.md) |
 | U47 | Wrong | Seed 51259 on d4de4b3c: a `touch` of a large file whose save waits publishes its bytes twice. | `ReplacedDirectoryScenarioTest#touchOfALargeFile*` | [Fixed](bugs/touch-publishes-delayed-copy.md) |
 | U60 | Wrong | Seed 77855 on d67ab647: a restored home has a queued save that was since published, deleted and collected. It is published again if the log supplies the device's latest dot before the checkpoint does, because `ForgottenSaves.findForgottenDot` then takes that dot for known. That is likely whenever the device has saved within the retention. | `CollectedQueueScenarioTest#backupWithholdsCollectedSavesAfterARecent*` | [Fixed](bugs/forgotten-saves-without-segments.md) |
 | U61 | Wrong | Seed 5233 on d659c3eb: `D/e` is a directory in conflict with a file. Within 1 s, `mv D F`, `mv F/e G` and a new file `D/e` take the conflict copy from `F` back to `D`, where it conflicts with the new file. | `ReplacedDirectoryScenarioTest#copyBesideADirectory*` | [Fixed](bugs/reused-name-hides-rename.md) |
@@ -261,7 +261,7 @@ confirmed cause. Scripts are in `regressions/`.
 | V2 | Wrong | A file that a colleague has claimed is replaced with its mode kept, within 1 s of its directory's rename or in the same stop. It is then read-only everywhere, also after the release. | `claim_after_directory_rename.py save` | Fixed: the list of protected files follows the index's renames. |
 | V3 | Wrong | After an exchange of two directories within 1 s, a claim stays at its path, and so protects the other directory's file. | `claim_after_directory_rename.py exchange` | [Fixed](bugs/exchanged-directory-loses-identity.md) |
 | V4 | Wrong | `flette changes` listed a renamed and then deleted file under each former name, and called a file that had survived its delete deleted. | `recorded_run.py` | Fixed: [final check](final-check.md) |
-| V5 | Wrong | A joining device showed a directory under its present name, and then also under the older name of a checkpoint. A file that its user had moved into it did not follow a colleague's rename, so the directory had two names on all devices. | None; seen once, on a build without the fix of V1. Five directed runs without a checkpoint passed. | Open |
+| V5 | Wrong | A joining device showed a directory under its present name, and then also under the older name of a checkpoint. A file that its user had moved into it did not follow a colleague's rename, so the directory had two names on all devices. | `CatchUpScenarioTest#newDeviceNeverShows*` | [Open](bugs/join-shows-earlier-directory-name.md). The moved file was seen once, on a build without the fix of V1, and is not reproduced. |
 | V6 | Wrong | With the daemon stopped, a file is moved out of a directory, which is then renamed. A colleague's edit stays in that directory, and its predecessor is at the file's new path, with no conflict (P2). | `move_out_of_renamed_directory.py` | [Fixed](bugs/move-out-of-renamed-directory.md) |
 
 ## Simulator

@@ -84,3 +84,8 @@ U33 and U35 were not reproduced. The scenarios renamed a file, its directory or 
 |---|---|
 | U33 | A concurrent edit before and after the delete; a reader that was paused, restarted, or had lost its index with and without the journal. Its disk was listed every 2 ms. |
 | U35 | A save 0 to 200 ms after the new name arrived, with and without a pending edit; a save of an open document 20 ms to 20 s after a start without an index or journal. |
+
+A later sweep had 40 races of an edit with the renames of its file and directory and with deletes, in which the writers reconnected 0 to 2.5 s apart. A fourth device was checked after every event.
+It never lost sight of the edit (U32), and never showed the replaced version under an earlier name (U33). The file had no conflict, and the reader no gap.
+
+Seed 63674 was not reproduced in 42 scenarios: a file replaced a directory, and was deleted after 0.1 to 0.9 s, from 1 s after to 1.4 s before a colleague's rename of the parent.

@@ -19,6 +19,7 @@ The first row is from one loaded run of `large_move_publishes_deletes.py`, and t
 The first row's cause is reproduced in a scenario; that it was the script's is an inference.
 
 **Open.** Of 150 later seeds of both properties, one fails (5094). A directory moves into the successor of another, which is captured as re-created before the rename of its predecessor is found. No fix was tried.
+On 6e7bff11, seeds 5085 to 5104 of both properties pass. So did 36 directed scenarios with 6 orders of names, stopped and slow, just before.
 Seed 2069 showed an install that began below a renamed directory before the frozen daemon had read the rename's event. It passes now, without a fix for that.
 
 **Cost.** A deleted directory, but not its files, stays until a running scan has ended. A late replacement waits for that too.

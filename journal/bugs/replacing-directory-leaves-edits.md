@@ -13,6 +13,9 @@ A receiver that still has the replaced file copies the moved one, and gave it th
 **Rejected.** Moving the directory's node needs the deletes below `Current` first. Their rows would need a temporary path until the scans have found the files that had left,
 and a detour would publish that name.
 
+**Failed attempt.** Once its entries had left, the delete of `Next` was published as its move to `Current`, where two nodes are one directory. The new file then followed.
+But `restore --at` took `Next` for a renamed directory, and skipped the replaced files again (`RestoreIdentityScenarioTest#restoresBothFiles*`). That needs no race, so it is the worse bug.
+
 **Cost.** A restore must [recognize such a move](restore-skips-replaced-directory.md).
 
 **Open.** A colleague's new file stays in `Next`. So does an edit if either file is in conflict, or the disk has no change times.
