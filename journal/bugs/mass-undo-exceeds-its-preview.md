@@ -9,7 +9,7 @@ so they cannot be unticked. "Restore 130 files" then restores 150. The notice co
 
 **Cause.** `MassDeletes.visitMissingFiles` takes a file for returned if any entry is live at its path of the delete. The restore follows the directory's node.
 
-**In 045537e3.** Not run. Its undo did not follow a renamed directory.
+**In 045537e3.** Its dialog has the same list, but its undo restores nothing after the rename.
 
 **Fix.** A deleted file is looked up below the nearest directory that predates its delete, wherever that is now.
 

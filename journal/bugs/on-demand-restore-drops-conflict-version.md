@@ -10,7 +10,7 @@ version by the other, and write it nowhere. It exits with 0, and the current ver
 **Cause.** `RestorePlanner.planSteps` runs before the download. Without a main file it gives the name to the first former version, and omits the other because that is
 "still live". The write then fetches and replaces it. `DeviceUndo.writeVersions` uses the same plan, and so skips the file as "changed during the undo".
 
-**In 045537e3.** Not run.
+**In 045537e3.** Yes.
 
 **Fix.** Every decision about a path's main file asks `Entry.showsContentOnceFetched`, which for an absent file names the version that a download would install.
 

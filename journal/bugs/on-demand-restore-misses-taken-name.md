@@ -9,7 +9,7 @@ dialog, lists it as restored, and the run then skips it. A dry run also lists an
 
 **Cause.** `RestoreGuard.hasOtherContent` compares only the local file, so `checkIdentity` passes for an absent one. Neither a dry run nor `--missing-only` downloads it.
 
-**In 045537e3.** Not run.
+**In 045537e3.** Yes.
 
 **Fix.** The guard compares [the version that a download would install](on-demand-restore-drops-conflict-version.md).
 

@@ -8,7 +8,7 @@
 
 **Cause.** `overview.js` sends `POST folder/selection` with `synced=true`, and `Selection.withDirectory` then adds an include if the path is outside the others.
 
-**In 045537e3.** Not run.
+**In 045537e3.** Yes.
 
 **Fix.** The button sends `POST folder/selection/remove`, which does what `folder selection remove` does. The script sends that request too.
 

@@ -10,6 +10,6 @@
 **Cause.** `Commands.resolveUnsyncedConflict` takes `keepPath == path` for the projection's main version, although `conflicts` lists no version under that name. It checks only the index
 for a local file, and that has no row for an ignored or uncaptured one.
 
-**In 045537e3.** Not run.
+**In 045537e3.** Yes.
 
 **Fix.** Open.

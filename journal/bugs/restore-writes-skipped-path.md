@@ -9,7 +9,7 @@
 
 **Cause.** `RestoreRun.restorePath` starts all steps of a path at once. One failure reports the path as skipped, but the others run, and the dry run adds them to its `RestorePreview`.
 
-**In 045537e3.** Not run.
+**In 045537e3.** Not run; it has no `preview`.
 
 **Fix.** The conflict copies of a path are written only after its own name. A path that changes and is reported nonetheless is also listed and counted as restored.
 
