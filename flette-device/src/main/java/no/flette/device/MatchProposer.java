@@ -121,7 +121,7 @@ final class MatchProposer {
             context,
             search,
             () -> needsSearch() && index.getMetadata().isHashing(),
-            (path, view) -> rebuild.matcher().findMatches(path, view, proposeIfRemoved))
+            (path, view, _) -> rebuild.matcher().findMatches(path, view, proposeIfRemoved))
         .visitVersions();
   }
 
