@@ -3,7 +3,7 @@
 **Found by:** an independent tester (a model).
 
 **Symptom.** A backup runs, a user saves version 2, the folder is archived, and the backup runs again. `--at` with a time between that save and the archive writes version 1 and exits
-with 0. A warning says that the backup ends at the first run, although it has a later run and the archive.
+with 0. A warning says that the backup ends at the first run, although it has a later run and the archive. The same follows a run that reached too few servers.
 
 **Promise.** A restore needs `--allow-partial` if the backup lacks changes before that time, "or if its only later runs are incomplete".
 

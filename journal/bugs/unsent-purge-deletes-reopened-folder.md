@@ -11,7 +11,7 @@ the folder for good. `admin publish --merge` with the `membership` file of a hom
 **Cause.** `AdminSession.publishMembership` saves the statement in `membership` before any server has it, and not as an offline change. The next session
 sends it in its first exchange, without `StatementRebase`, and a purge is permanent in the merge. By reading, a connection that is lost between the
 two exchanges leaves the same state, as do an unsent `milestone release` and `set-retention --force`. Only `offline-changes-v1.json` marks an offline statement,
-so `--merge` takes it for a published one. 045537e3 has the same code.
+so `--merge` takes it for a published one. 045537e3 has this too.
 
 **Fix.** Every new statement is first stored as an offline change, and is settled only by an exchange that has reached a server. A rebased statement is not stored before that at all, since its original still is.
 `--merge` [takes no statement from its file](merge-sends-unchecked-change.md).
