@@ -12,4 +12,9 @@ deletes that preceded it, and published 40 deleted files again. Twice it publish
 **Cause.** `HistorySearch.visitRecord` adds a directory's former path to `movedPathsById` only if that path `mayBeUnmatched`. A directory matches as soon as
 the merged state has it there, also in passing during the replay, which is long before the search. Its files are then not compared with the versions below that name.
 
-**Fix.** Open.
+**Fix.** A former path also counts if it is a local directory that the grid no longer has. One whose name another directory has taken does not, so that a copy made there is not taken for an outdated file.
+The burst was not run again.
+
+**Cost.** Derived from the code: the history is read twice in such a rebuild.
+
+**Tests.** `RenameDuringJoinScenarioTest`; `join_revives_file_that_followed_rename.py`.

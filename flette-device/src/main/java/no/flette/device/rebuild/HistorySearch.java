@@ -25,6 +25,7 @@ import no.flette.core.PathView;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
@@ -250,9 +251,12 @@ public final class HistorySearch {
     return paths;
   }
 
+  /** A directory that was matched before its rename or delete can still have unmatched files. */
   private boolean mayBeUnmatched(String path) {
-    LocalFile file = index.getEntry(path).local();
+    Entry entry = index.getEntry(path);
+    LocalFile file = entry.local();
     return (file != null && file.hasUnknownBase())
+        || (entry.isLocalDirectory() && !entry.hasLiveDirectory())
         || index.hasUnmatchedCopy(PathKeys.getParent(path));
   }
 }
