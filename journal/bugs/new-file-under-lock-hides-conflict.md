@@ -8,4 +8,10 @@ The editor's save replaces it everywhere, with no conflict. The history keeps it
 **Cause.** `OpenDocuments.findCreationHold` holds only a name that a file has left, because a lock can match several names. `LoadedDocuments.pinUnlockedDocument`
 needs a previous row, so the unread version gets no pin either.
 
-**Fix.** Open.
+**Fix.** A new file whose lock file exists, and belongs to no other file, is installed as an unread version with an empty base. A save without a read then conflicts, on every platform.
+
+**Rejected.** A hold, with an incoming copy. In the mount an editor creates its lock file before it opens the document, so the hold would block that download.
+
+**Cost.** From the code: one listing of the directory for each new file that a known lock file matches.
+
+**Test.** `DeletedUnreadVersionScenarioTest#firstSaveUnderALockFile*`; the script.

@@ -305,6 +305,9 @@ public final class LoadedDocuments implements Closeable {
     if (!intent.isRebase()) {
       pinUnlockedDocument(intent.path(), intent.previous());
     }
+    if (!monitor.equals(ReadMonitor.NONE) && unreadVersions.isCreationUnderLock(intent)) {
+      pinUnsavedDocument(intent);
+    }
     if (isMonitored(intent)) {
       if (intent.previous() == null) {
         beginCreation(intent.path(), Objects.requireNonNull(intent.next()));
@@ -345,6 +348,18 @@ public final class LoadedDocuments implements Closeable {
         assumedLockPaths.add(path);
       }
       putDocument(path, previous);
+    }
+  }
+
+  /** A hold would also block the download of a file on demand, whose lock file may come first. */
+  private void pinUnsavedDocument(Intent intent) {
+    String path = intent.path();
+    if (!types.matchesPath(path)) {
+      unlocked.addPath(path);
+      unlocked.markRelocked(path);
+    }
+    if (findPinned(path) == null) {
+      putDocument(path, UnreadVersions.createEmptyBase(intent));
     }
   }
 

@@ -6,10 +6,13 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.local.UnreadVersionTable;
 import no.flette.device.index.rows.Entry;
@@ -96,7 +99,8 @@ public final class UnreadVersions {
    * @param isRecovery whether the swap may have happened, so that only its link shows the decision
    */
   public Optional<UnreadVersion> prepareSwap(Intent intent, @Nullable Pin pin, boolean isRecovery) {
-    LocalFile previous = intent.previous();
+    boolean isNewUnderLock = !hasReadEvents && isCreationUnderLock(intent);
+    LocalFile previous = isNewUnderLock ? createEmptyBase(intent) : intent.previous();
     LocalFile next = intent.next();
     if (hasReadEvents
         || previous == null
@@ -107,7 +111,8 @@ public final class UnreadVersions {
       return Optional.empty();
     }
     boolean wasLocked =
-        context.lockNames().getReleases().wasLocked(intent.path())
+        isNewUnderLock
+            || context.lockNames().getReleases().wasLocked(intent.path())
             || (pin != null && pin.version().needsLock() && !pin.version().isLockAssumed());
     boolean isLockless = context.locklessTypes().matchesPath(intent.path());
     boolean isLockAssumed = !wasLocked && !isLockless;
@@ -139,6 +144,40 @@ public final class UnreadVersions {
     } catch (IOException _) {
       return Optional.of(version); // Without a link, the file itself shows a read.
     }
+  }
+
+  /**
+   * Returns whether {@code intent} creates a document that an application has open but has not saved
+   * yet: it has a lock file that belongs to no other file. Blocking only if a lock file is known.
+   */
+  boolean isCreationUnderLock(Intent intent) {
+    if (intent.previous() != null || intent.next() == null || !isDocument(intent.next())) {
+      return false;
+    }
+    String directory = PathKeys.getParent(intent.diskPath());
+    String name = PathKeys.getName(intent.diskPath());
+    return context.lockNames().listKnownNames(directory).stream()
+        .anyMatch(lockName ->
+            IgnoreRules.isLockFor(lockName, name) && isOnlyLockOf(directory, lockName, name));
+  }
+
+  private boolean isOnlyLockOf(String directory, String lockName, String name) {
+    List<String> lockNames = context.lockNames().listKnownNames(directory);
+    try {
+      FileStat lock = context.getFileSystem().statPath(PathKeys.joinPath(directory, lockName));
+      return lock != null
+          && !context.lockNames().isStale(lock)
+          && context.getFileSystem().listNames(directory).stream()
+              .filter(other -> !other.equals(name) && !lockNames.contains(other))
+              .noneMatch(other -> IgnoreRules.isLockFor(lockName, other));
+    } catch (IOException _) {
+      return true; // A conflict keeps both versions.
+    }
+  }
+
+  /** Returns the row of an application that has loaded no version at the intent's path. */
+  static LocalFile createEmptyBase(Intent intent) {
+    return LocalFile.ofUnpublished(Objects.requireNonNull(intent.next()).snapshot(), null);
   }
 
   /** Returns whether {@code row} may have been loaded under a lock file during a stop. */

@@ -145,6 +145,29 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a.dwg, save:a.dwg, unread saved",
+    "a.dwg, replace:a.dwg, unread saved",
+    "a.dwg, save:a.dwg unlock, unread saved",
+    "a.dwg, stop start wait save:a.dwg, unread saved",
+    "a.dwg, read:a.dwg save:a.dwg, saved",
+    "b.dwg, save:b.dwg, saved"
+  })
+  void firstSaveUnderALockFileConflictsWithAnUnreadNewFile(
+      String path, String script, String expectedTexts) throws IOException {
+    for (FileSystemProfile profile : List.of(FileSystemProfile.LINUX, FileSystemProfile.MACOS)) {
+      startCluster(1, SERVER_COUNT, profile);
+      runActions("save:a.dwl wait");
+      writeAndSync(alpha, path, "unread");
+      runActions("wait " + script + " wait");
+
+      assertThat(gamma.readAllTexts().values())
+          .as("%s", profile)
+          .containsExactlyInAnyOrder(expectedTexts.split(" ", -1));
+    }
+  }
+
   @Test
   @ExpectedFailure(messagePart = "versions after the stale save")
   void staleSaveWhoseLockFilesNoDaemonHasSeenIsAConflict() throws IOException {
