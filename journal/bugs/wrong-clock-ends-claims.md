@@ -8,4 +8,8 @@ and the file becomes writable. It breaks CL1 and CL5: a claim expires by each co
 **Cause.** `FolderClaims.addCollects` publishes a COLLECT for each claim that expired over 7 days ago by the local wall clock, without the offset of `GridClock`.
 By reading, `HiddenNodes.hasUnexpiredClaim` uses that clock too.
 
-**Fix.** Open.
+**Fix.** Both use the servers' time. Without it, as offline, a device removes no claim of another.
+
+**Cost.** From the code: none, since neither waits for the measurement.
+
+**Test.** `ClaimScenarioTest#deviceWhoseClockIsAhead*`; the script. The collector's part has no test.

@@ -1,8 +1,9 @@
 package no.flette.device.checkpoint;
 
-import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import no.flette.core.Change;
 import no.flette.core.NodeState;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Counter;
@@ -31,6 +32,19 @@ public final class HiddenNodeCollector {
     context.getScheduler().executeDeferred(() -> runSlice(""));
   }
 
+  /** A device whose clock is ahead must not end the claims of others. */
+  private List<NodeState> pollExpiredNodes(String path) {
+    OptionalLong nowMillis =
+        path.equals(Change.Claim.HOME_PATH)
+            ? context.findGridMillis()
+            : OptionalLong.of(context.environment().clock().getWallMillis());
+    return nowMillis.isEmpty()
+        ? List.of()
+        : index
+            .getHiddenNodes()
+            .pollExpiredNodes(path, nowMillis.getAsLong(), context.retention().get());
+  }
+
   private void runSlice(String afterPath) {
     // A missing record could enable a KEEP.
     if (index.getCount(Counter.PENDING) > 0
@@ -39,14 +53,9 @@ public final class HiddenNodeCollector {
         || context.log().findWriteProblem().isPresent()) {
       return;
     }
-    long wallMillis = context.environment().clock().getWallMillis();
-    Duration retention = context.retention().get();
     List<String> paths = index.listPaths(PathSet.HIDDEN_NODES, afterPath, SLICE_PATH_COUNT);
     List<NodeState> nodes =
-        paths.stream()
-            .flatMap(path ->
-                index.getHiddenNodes().pollExpiredNodes(path, wallMillis, retention).stream())
-            .toList();
+        paths.stream().flatMap(path -> pollExpiredNodes(path).stream()).toList();
     if (!nodes.isEmpty()) {
       enqueueCollects.accept(nodes);
     }

@@ -40,7 +40,7 @@ public final class FolderClaims {
   /** All claims of a folder are in one row of the index. */
   private static final int MAX_CLAIM_COUNT = 1_000;
 
-  /** A device whose clock is ahead by less than this removes no claim of another too early. */
+  /** A colleague's claim is removed this long after its expiry by the servers' clock. */
   private static final Duration COLLECTION_DELAY = Duration.ofDays(7);
 
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
@@ -276,10 +276,11 @@ public final class FolderClaims {
 
   /** Adds a COLLECT for each claim that {@code isReleased} accepts, and for the expired ones. */
   private void addCollects(List<NodeOperation> operations, Predicate<FileClaim> isReleased) {
+    long collectedMillis = context.findGridMillis().orElse(0) - COLLECTION_DELAY.toMillis();
     for (StoredClaim stored : listStoredClaims()) {
       FileClaim claim = stored.description();
-      long delayMillis = claim.isOwn() ? 0 : COLLECTION_DELAY.toMillis();
-      if (isReleased.test(claim) || claim.expiryMillis() <= getWallMillis() - delayMillis) {
+      if (isReleased.test(claim)
+          || claim.expiryMillis() <= (claim.isOwn() ? getWallMillis() : collectedMillis)) {
         LiveRecord record = stored.record();
         addOperation(operations, record.chain(), new Change.Collect(), DotSet.of(record.dot()));
       }

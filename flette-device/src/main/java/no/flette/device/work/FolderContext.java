@@ -3,6 +3,7 @@ package no.flette.device.work;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -71,6 +72,15 @@ public record FolderContext(
   /** Returns whether {@code duration} has passed since the monotonic time {@code startNanos}. */
   public boolean hasElapsed(long startNanos, Duration duration) {
     return getMonotonicNanos() - startNanos >= duration.toNanos();
+  }
+
+  /** Returns the time of the servers, unless too few are reachable or its measurement is running. */
+  public OptionalLong findGridMillis() {
+    Long offsetMillis =
+        log.findWriteProblem().isPresent() ? null : search.getClockOffsetMillis().getNow(null);
+    return offsetMillis == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(environment.clock().getWallMillis() + offsetMillis);
   }
 
   public CompletableFuture<Void> awaitDelay(Duration delay) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClaimScenarioTest extends BaseClaimScenarioTest {
   @ParameterizedTest
@@ -59,6 +60,21 @@ class ClaimScenarioTest extends BaseClaimScenarioTest {
     assertThat(listReadOnlyPaths(beta)).isEmpty();
     setPaused(beta, false);
     assertUnclaimed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deviceWhoseClockIsAheadEndsNoClaimOfAColleague(boolean isOffline) throws IOException {
+    writeAndSync(alpha, "other.txt", "other");
+    createClaimedFile();
+    beta.getNode().shiftWallClock(Duration.ofDays(400));
+    setPaused(beta, isOffline);
+    claimFile(beta, "other.txt");
+    releaseFile(beta, "other.txt", false);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertThat(gamma.getFolderStatus().claims()).map(FileClaim::path).containsExactly(PATH);
   }
 
   @Test
