@@ -9,4 +9,5 @@ A document with a lock file or a descriptor follows the rename, and so does this
 **Cause.** The move is installed, since nothing holds the file. `LoadedDocuments` keeps the pin at the old path, but `handleEvent` removes it when a file is written
 to the vacant path, and `observeCapture` uses a pin only if that path has a row.
 
-**Fix.** Open.
+**Fix.** Open; not attempted. Both versions stay in the working copies. To follow the rename, the save would have to leave the path to which its editor saves again,
+and a preview's read would make any later new file of that name an edit of the renamed one.
