@@ -147,8 +147,9 @@ public final class UnreadVersions {
   }
 
   /**
-   * Returns whether {@code intent} creates a document that an application has open but has not saved
-   * yet: it has a lock file that belongs to no other file. Blocking only if a lock file is known.
+   * Returns whether {@code intent} creates a document that an application has open but has not
+   * saved yet: it has a lock file that belongs to no other file. Blocking only if a lock file is
+   * known.
    */
   boolean isCreationUnderLock(Intent intent) {
     if (intent.previous() != null || intent.next() == null || !isDocument(intent.next())) {

@@ -74,7 +74,9 @@ public record FolderContext(
     return getMonotonicNanos() - startNanos >= duration.toNanos();
   }
 
-  /** Returns the time of the servers, unless too few are reachable or its measurement is running. */
+  /**
+   * Returns the time of the servers, unless too few are reachable or its measurement is running.
+   */
   public OptionalLong findGridMillis() {
     Long offsetMillis =
         log.findWriteProblem().isPresent() ? null : search.getClockOffsetMillis().getNow(null);
