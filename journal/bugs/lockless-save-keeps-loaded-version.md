@@ -8,4 +8,4 @@ the loaded one, on every device. It breaks BR2 and BR8, and `docs/limits.md` doe
 **Cause.** `LoadedDocuments.createConcurrentRow` gives the save no base if the loaded version is still live. That is the accepted cost of
 [another fix](stale-save-replaces-conflict-copy.md). It does not arise if a loaded version keeps the plain name when a concurrent one arrives.
 
-**Fix.** Open.
+**Fix.** Open; not attempted. Every version stays, and replacing the copy would bring that loss back.
