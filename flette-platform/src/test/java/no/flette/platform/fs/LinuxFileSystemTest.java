@@ -2,6 +2,7 @@ package no.flette.platform.fs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -37,6 +38,20 @@ class LinuxFileSystemTest extends HostFileSystemContract {
   void unknownTypeWithoutABlockDeviceIsANetworkDrive() throws IOException {
     assertThat(FileSystems.openRoot(Path.of("/proc")).isNetworkDrive()).isTrue();
     assertThat(FileSystems.openRoot(Path.of("/dev/shm")).isNetworkDrive()).isFalse();
+  }
+
+  @Test
+  void accessTimeShowsOnlyAReadThatPrecedesTheSave() throws Exception {
+    runShell("for f in before after never; do echo old > $f; touch -m -d @1 $f; done; sleep 0.05");
+    runShell("cat before > /dev/null; sleep 0.05; for f in *; do echo new > $f; done; sleep 0.05");
+    runShell("cat after > /dev/null");
+    long birthNanos = fileSystem.readBirthNanos("before");
+    assumeTrue(birthNanos != 0 && fileSystem.readAccessMillis("before") > birthNanos / 1_000_000);
+    long versionNanos = 1_000_000_000;
+
+    assertThat(fileSystem.showsReadOfVersion("before", versionNanos, versionNanos)).isTrue();
+    assertThat(fileSystem.showsReadOfVersion("after", versionNanos, versionNanos)).isFalse();
+    assertThat(fileSystem.showsReadOfVersion("never", versionNanos, versionNanos)).isFalse();
   }
 
   @Test
