@@ -13,7 +13,15 @@ Testers found dozens of wrong undos and restores on 045537e3, most in combinatio
 | The same, outputs | The same | The outputs of the grid and of a backup, to a time and from a milestone, equal the recorded tree. |
 | The same, undo | The same | No text of others is lost. Without a skip, a single writer is reverted. |
 
-The dry run's counts equal the run's unless a colleague works meanwhile. Two thirds of `RestoreModelTest`'s seeds read the history in pages of 1 to 4 paths.
+Trees are compared by exact paths on the restoring device, and with the colleague's apart from the names within a conflict. Three exemptions remain:
+
+| Exemption | Why |
+|---|---|
+| A restore's dry run is not compared if a colleague saves during the run. | The save must be skipped, and with it each moved file and directory that depends on its path. The tree is still checked. |
+| A text need not survive an undo if the colleague removed it while the undone device moved it, and the undo lists a path as `kept`. | Without that move the delete stands, as the manual says. |
+| In an output, any version of a conflict may have the plain name. The number of copies is checked. | It depends on the device, and on the order of the pages. |
+
+Two thirds of `RestoreModelTest`'s seeds read the history in pages of 1 to 4 paths.
 Not covered: renames and deletes during a restore, milestones that are created in several pages, files on demand, and faults.
 
 ## Runs

@@ -1,6 +1,6 @@
 # An undo skipped the files of a directory that a colleague renamed meanwhile
 
-**Found by.** `UndoModelTest`, once it no longer repeated an undo that had skipped a path.
+**Found by.** A model, by reading why `UndoModelTest` repeated an undo that had skipped a path. Without that repetition, 58 of its seeds did not show it.
 
 **Symptom.** The undo exited with 1 and "the path changed during the undo", although its dry run had listed no skip and nobody had touched those files.
 
@@ -10,4 +10,4 @@
 
 **Cost.** One more attempt per concurrent rename. Derived from the code.
 
-**Test.** `UndoModelTest`.
+**Test.** `UndoPredecessorScenarioTest#followsADirectory*`. Its edits and renames fail without the fix; its new files did not.

@@ -41,7 +41,7 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
     "milestone, mv A Z,                                                  Z,       A",
     "milestone, mv A/a.dwg t.dwg; mv B/a.dwg A/a.dwg; mv t.dwg B/a.dwg,  B/a.dwg, A/a.dwg",
     "expired,   mv A Z,                                                  Z,       A",
-    "expired,   mv A/a.dwg A/z.dwg; write n n; rm n,                     A/z.dwg, A/a.dwg"
+    "expired,   mv A/a.dwg A/z.dwg; write A/z.dwg x,                     A/z.dwg, A/a.dwg"
   })
   void restrictionFollows(String kind, String commands, String movedPath, String formerPath)
       throws IOException {
@@ -111,6 +111,23 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(status.restoredCount()).isEqualTo(preview.restoredCount());
     syncAfterDelay();
     assertThat(alpha.readAllTexts()).isEqualTo(FILES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restrict A; mv A Z", "mv A T; mv B A; mv T B; restrict B"})
+  void restoredDirectoryIsOpenedRenamedAndDeletedAsOne(String commands) throws IOException {
+    HistoryApi.Source time = markFormerTree();
+    runCommands(commands);
+    restorePath(alpha, "", time);
+    syncAfterDelay();
+
+    runCommands("unrestrict A; mv A C");
+
+    assertEverywhere(Map.of("C/a.dwg", "a", "C/S/s.dwg", "s", "B/a.dwg", "b"));
+    assertThat(alpha.listEntries())
+        .hasEntrySatisfying("C", stat -> assertThat(stat.permissions().isOwnerOnly()).isFalse());
+    runCommands("rm C");
+    assertThat(alpha.listEntries()).doesNotContainKeys("A", "C", "Z");
   }
 
   @Test

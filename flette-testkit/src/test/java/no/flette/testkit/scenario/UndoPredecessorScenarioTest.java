@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import no.flette.device.history.HistoryApi;
 import no.flette.device.history.UndoStatus;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,6 +225,39 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
 
     cluster.awaitSynced();
     assertThat(beta.readAllTexts()).containsEntry("a.dwg", "a").containsEntry("b.pdf", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"write S/%d.dwg x", "write S/new%d.dwg x", "mv S/%d.dwg S/z%<d.dwg"})
+  void followsADirectoryThatAColleagueRenamesMeanwhile(String command) throws IOException {
+    long sinceMillis = runHistory(repeatCommand("write S/%d.dwg s"), repeatCommand(command));
+    HistoryApi.Undo undo = startGammaUndo(alpha, sinceMillis);
+    // The rename is acknowledged while alpha stands still in its first change of the disk.
+    alpha
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (path.startsWith("S/")
+              && (operation == Operation.RENAME || operation == Operation.REPLACE)) {
+            alpha.getNode().setOperationHook(OperationHook.NONE);
+            alpha.getNode().setPaused(true);
+          }
+        });
+    runFor(2);
+    runCommand("beta mv S T");
+    runFor(3);
+    alpha.getNode().setPaused(false);
+
+    UndoStatus status = alpha.awaitResult(undo::awaitCompletion);
+
+    assertThat(status.counts().skipped()).as("%s", status.paths().getLast()).isZero();
+    Map<String, String> expected = new TreeMap<>(Map.of("a.dwg", "a", "D/d.dwg", "d"));
+    IntStream.range(0, 800).forEach(index -> expected.put("T/%d.dwg".formatted(index), "s"));
+    assertEverywhere(expected);
+  }
+
+  /** The undo changes 256 paths per page. */
+  private static String repeatCommand(String format) {
+    return IntStream.range(0, 800).mapToObj(format::formatted).collect(Collectors.joining(" && "));
   }
 
   @Test
