@@ -1,6 +1,8 @@
 """Renamed files must survive if ccf6866 published both the renames and concurrent deletes, and the renamer merges those after its upgrade.
 
 With `retention`, the renamer returns after the servers have collected the content.
+With `checkpoint`, the deletes follow the renames, and the renamer returns after the retention. It cannot tell that from a rename that
+ccf6866 has collected 30 days after a concurrent delete, so it must withhold its renamed files.
 With `late`, the deletes stay in the deleter's outbox until the upgraded renamer is synced.
 """
 import os, shutil, signal, sys, time
@@ -48,6 +50,46 @@ def find_late_delete_violations(cluster):
     return [f"{device.name} has {list_files(device.root)}; expected final.txt" for device in cluster.devices if list_files(device.root) != ["final.txt"]]
 
 
+def outlast_retention(deleter):
+    for index in range(60):
+        deleter.write_file("notes.txt", b"note %d" % index)
+        time.sleep(1)
+    os.remove(f"{deleter.root}/notes.txt")
+    require_condition(deleter.wait_for_state("acknowledged", 90), "the deleter is acknowledged")
+
+
+def find_checkpoint_violations(cluster):
+    deleter, renamer = cluster.devices
+    for path in ("draft.txt", "Draft/plan.txt", "obsolete.txt"):
+        deleter.write_file(path, path.encode())
+    require_condition(start_nodes(cluster.nodes), "the nodes start")
+    require_condition(all(device.wait_for_state("synced", 90) for device in cluster.devices), "the devices are synced")
+    time.sleep(3)
+    for source, target in (("draft.txt", "final.txt"), ("Draft", "Final")):
+        os.rename(f"{renamer.root}/{source}", f"{renamer.root}/{target}")
+    require_condition(all(device.wait_for_state("synced", 90) for device in (renamer, deleter)), "the renames are synced")
+    renamer.stop_daemon(signal.SIGTERM)
+    shutil.rmtree(f"{deleter.root}/Final")
+    for path in ("final.txt", "obsolete.txt"):
+        os.remove(f"{deleter.root}/{path}")
+    outlast_retention(deleter)
+
+    for node in [deleter, *cluster.servers]:
+        node.stop_daemon(signal.SIGTERM)
+    harness.FLETTE_BINARY = NEW_BINARY
+    require_condition(start_nodes(cluster.nodes), "the upgraded nodes start")
+    require_condition(wait_until(lambda: renamer.read_file("obsolete.txt") is None, 90) is not None, "the renamer has merged the deletes")
+    time.sleep(5)
+    expected_paths = ["Final/plan.txt", "final.txt"]
+    withheld_paths = renamer.call_api("withheld", folder="a")["paths"]
+    if withheld_paths != expected_paths or list_files(deleter.root):
+        return [f"the renamer withholds {withheld_paths}, and the deleter has {list_files(deleter.root)}; expected {expected_paths} and no file"]
+    harness.run_command("folder", "withheld", "a", "--publish", "--home", renamer.home).check_returncode()
+    require_condition(all(device.wait_for_state("synced", 90) for device in (renamer, deleter)), "the upgraded devices are synced")
+    return [f"{device.name} has {list_files(device.root)}; expected {expected_paths}" for device in cluster.devices
+            if sorted(list_files(device.root)) != expected_paths]
+
+
 def find_violations(cluster):
     deleter, renamer = cluster.devices
     for path in ("draft.txt", "Draft/plan.txt", "Site/deleted.txt", "Site/other.txt"):
@@ -76,11 +118,7 @@ def find_violations(cluster):
     harness.FLETTE_BINARY = NEW_BINARY
     require_condition(start_nodes([*cluster.servers, deleter]), "the upgraded nodes start")
     if "retention" in sys.argv[1:]:
-        for index in range(60):
-            deleter.write_file("notes.txt", b"note %d" % index)
-            time.sleep(1)
-        os.remove(f"{deleter.root}/notes.txt")
-        require_condition(deleter.wait_for_state("acknowledged", 90), "the deleter is acknowledged")
+        outlast_retention(deleter)
     require_condition(start_nodes([renamer]), "the upgraded renamer starts")
     require_condition(all(device.wait_for_state("synced", 90) for device in (renamer, deleter)), "the upgraded devices are synced")
     violations = []
@@ -95,8 +133,8 @@ def find_violations(cluster):
 
 if __name__ == "__main__":
     harness.FLETTE_BINARY = os.environ["PROTOCOL_3_BINARY"]
-    is_late = "late" in sys.argv[1:]
-    with Cluster("rename-against-delete-before-upgrade", 16500, server_count=10 if is_late else 20, use_proxy=True,
-                 retention="10s" if "retention" in sys.argv[1:] else "30d") as cluster:
-        violations = find_late_delete_violations(cluster) if is_late else find_violations(cluster)
+    find_case_violations = {"late": find_late_delete_violations, "checkpoint": find_checkpoint_violations}.get(sys.argv[-1])
+    with Cluster("rename-against-delete-before-upgrade", 16500, server_count=10 if find_case_violations else 20, use_proxy=True,
+                 retention="10s" if sys.argv[-1] in ("retention", "checkpoint") else "30d") as cluster:
+        violations = (find_case_violations or find_violations)(cluster)
     exit_with_result(violations)

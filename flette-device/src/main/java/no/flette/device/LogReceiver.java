@@ -42,7 +42,7 @@ final class LogReceiver implements FolderLog.Listener {
     this.index = context.index();
     this.forgottenCommits = new ForgottenCommits(context);
     this.postponed = new PostponedInstalls(context, engine);
-    this.merger = new CheckpointMerger(context, engine::reportTruncation, this::installCheckpoint);
+    this.merger = new CheckpointMerger(context, this::reportTruncation, this::installCheckpoint);
   }
 
   @Override
@@ -169,6 +169,13 @@ final class LogReceiver implements FolderLog.Listener {
 
   CheckpointMerger getMerger() {
     return merger;
+  }
+
+  private void reportTruncation(DotSet baseDots, boolean hasMissedChanges) {
+    engine.reportTruncation(baseDots, hasMissedChanges);
+    if (hasMissedChanges) {
+      engine.getQueue().getLegacyKeeps().observeTruncation();
+    }
   }
 
   private void installCheckpoint(List<String> savedPaths) {

@@ -1,8 +1,11 @@
 package no.flette.device.queue;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,8 +22,10 @@ import no.flette.core.LiveRecord;
 import no.flette.core.NodeOperation;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
+import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.local.LegacyTables;
+import no.flette.device.index.rows.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.platform.AsyncLoop;
@@ -52,6 +57,12 @@ public final class LegacyKeeps {
    */
   private final Set<Dot> lostDots = new HashSet<>();
 
+  /**
+   * By version, the files that this device has renamed, from the merge of a checkpoint beyond the
+   * history until the next pass. An earlier release collects a rename that a delete has met.
+   */
+  private final Map<Dot, List<String>> renamedPathsByDot = new HashMap<>();
+
   private CompletableFuture<Void> passes = CompletableFuture.completedFuture(null);
   private boolean hasKeeps;
   private boolean isPassRequested;
@@ -77,9 +88,25 @@ public final class LegacyKeeps {
     }
   }
 
+  /** Call before the merge of a checkpoint that has changes which the log no longer has. */
+  public void observeTruncation() {
+    List<Change.Keep> keeps = hasKeeps ? tables.listKeeps(null, Integer.MAX_VALUE) : List.of();
+    for (Change.Keep keep : keeps) {
+      Version version = keep.version();
+      if (!(version.item() instanceof Item.Directory)
+          && index.getHomeState(version.node().homePath()).live().stream()
+              .anyMatch(record ->
+                  record.change() instanceof Change.Location move
+                      && move.shownDots().containsDot(version.dot())
+                      && record.author().equals(context.deviceName()))) {
+        renamedPathsByDot.put(version.dot(), index.listLocalPaths(version.node()));
+      }
+    }
+  }
+
   /** Examines all stored KEEPs in later tasks, as after a start or the merge of a checkpoint. */
   public void requestPass() {
-    isPassRequested = hasKeeps;
+    isPassRequested = hasKeeps || !renamedPathsByDot.isEmpty();
     if (isPassRequested && passes.isDone()) {
       passes =
           CompletableFuture.completedFuture(null)
@@ -104,7 +131,7 @@ public final class LegacyKeeps {
 
   /** Returns whether a KEEP that is not queued yet may have to upload the version {@code dot}. */
   boolean needsLocalFile(Dot dot) {
-    if (lostDots.contains(dot)) {
+    if (lostDots.contains(dot) || renamedPathsByDot.containsKey(dot)) {
       return true;
     }
     boolean isUndecided =
@@ -120,20 +147,37 @@ public final class LegacyKeeps {
     isPassRequested = false;
     isSearching = true;
     List<Change.Keep> keeps = new ArrayList<>();
+    List<Dot> renamedDots =
+        index.isMergingCheckpoint() ? List.of() : List.copyOf(renamedPathsByDot.keySet());
     return searchKeeps(keeps)
         .thenCompose(_ -> {
           isSearching = false;
           selectRenames(keeps).forEach(rename -> lostDots.add(rename.keep.version().dot()));
-          return lostDots.isEmpty()
+          return lostDots.isEmpty() && renamedDots.isEmpty()
               ? CompletableFuture.<Void>completedFuture(null)
               : context.log().awaitBarrier();
         })
         .thenApply(_ -> {
           selectRenames(keeps).forEach(this::queueKeep);
+          renamedDots.forEach(this::withholdIfDeleted);
           lostDots.clear();
           hasKeeps = !tables.listKeeps(null, 1).isEmpty();
           return isPassRequested;
         });
+  }
+
+  /** Without the record of the rename, nothing tells a concurrent delete from a later one. */
+  private void withholdIfDeleted(Dot dot) {
+    for (String path :
+        Objects.requireNonNullElse(renamedPathsByDot.remove(dot), List.<String>of())) {
+      LocalFile row = index.getEntry(path).local();
+      Version version = row == null || !row.isPublished() || row.isRemoved() ? null : row.version();
+      if (version != null
+          && version.dot().equals(dot)
+          && !index.getState(version.node()).hasEnabledRecord()) {
+        queue.withholdFile(path);
+      }
+    }
   }
 
   /** Adds the KEEPs of deleted versions to {@code result}, and drops those without a location. */

@@ -24,6 +24,7 @@ import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.grid.Priority;
+import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,12 @@ public final class OperationQueue {
             scheduler.retryUnits();
           });
     }
+  }
+
+  /** Leaves it to the user whether the synced file at {@code path} is published or discarded. */
+  void withholdFile(String path) {
+    scheduler.getListener().onSaveCollected(path);
+    scheduler.getListener().onRowReverted(path, Lane.BULK, Generations.OLDEST);
   }
 
   /** Call when the folder closes. */
