@@ -10,3 +10,6 @@ The directory returns only if the journal is lost and the delete is collected. T
 **Fix.** Open. A directory's row has no time, and the installer removes an empty one that has no version. So withholding would delete the new empty directories of every join, by reading. It needs a reported state of its own.
 
 **Test.** `CollectedVersionScenarioTest#emptyDirectoryWhoseDelete*`, an expected failure.
+
+**Not reproduced within the retention.** Up to 60 scenarios on a disk without inode numbers varied the directory's origin (created, renamed, below a renamed parent, surviving a delete),
+the loss (index, journal, a copied root) and the time of the crash. The directory returned in none.

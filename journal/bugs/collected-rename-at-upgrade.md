@@ -4,14 +4,22 @@
 
 **Symptom.** ccf68664 publishes a rename and a concurrent delete, and collects the rename's record 30 days later. The renamer then merges a checkpoint that equals one after an ordinary delete, and discards the file.
 
-**Attempt.** Before the merge of a checkpoint beyond the history, `LegacyKeeps` noted the files that this device had renamed. After the next barrier it withheld those whose node had no record left.
-That change was dropped, because no test failed without it. `rename_against_delete_before_upgrade.py` was extended so that ccf68664 truncates the log before the upgrade, in five variants:
+**Fix.** Before the merge of a checkpoint beyond the history, `LegacyKeeps` notes the files that this device had renamed. After the next barrier it withholds those whose node has no record left.
+
+**Failed attempts.** That change was dropped at first, because no test failed without it. `rename_against_delete_before_upgrade.py` was extended so that ccf68664 truncates the log before the upgrade, in five variants:
 
 | Variant | Result without the change |
 |---|---|
 | 60 s of saves with a retention of 10 s | The checkpoint has the rename, and the renamer keeps the files. |
 | The renamer's clock 40 days behind; the deleter's 40 days ahead | The files are kept. |
 | Every node 40 days ahead | The deleter publishes the files again. |
-| The same, after the content is collected | The files are kept. Why was not traced. |
+| The same, after the content is collected | The files are kept, since the deleter merges the rename first and publishes them again. |
+| The deleter stays cut off until the content is collected | It writes no checkpoint, so nothing is collected. |
 
-**Open.** A test needs a history in which ccf68664 does collect the rename. `LegacyRecordsTest.collectedLocationAndALaterDelete*` builds such a checkpoint only with today's model.
+The race itself was never reproduced. The test has the other history with the same checkpoint: a delete that follows the rename.
+
+**Cost.** After that ordinary history the file is withheld too, and waits fail until its user decides. Derived from the code: one pass over the stored KEEPs at such a merge.
+
+**Open.** The noted files are only in memory, so a stop between that merge and the barrier discards them as before. No test has that.
+
+**Test.** `rename_against_delete_before_upgrade.py checkpoint`, which needs the earlier release.
