@@ -9,6 +9,8 @@ The steps for a lost grid rely on those files being writable. With `--delete-arc
 
 **Cause.** `FolderJoiner.leaveFolder` first removes the folder from `device.conf`, which is the only record of its root. 045537e3 has the same order.
 
-**Fix.** Open.
+**Fix.** The root is recorded in the home before the configuration changes, and until the last step has ended. A repetition continues from that record, unless another folder of the home has been joined there.
+
+**Cost.** From the code: two more synced writes per leave.
 
 **Tests.** `regressions/load/interrupted_leave_cannot_be_repeated.py`

@@ -10,6 +10,8 @@ all of them to the members of b, and makes conflicts.
 **Cause.** `JoinComparison.decideVerdict` returns `OUTDATED` for any file that `.flette/journal-v1` records, without checking that the joined folder knows that dot. The journal does not
 name its folder. 045537e3 was not run.
 
-**Fix.** Open.
+**Fix.** A recorded version counts only if the folder's log or a base checkpoint has its dot.
+
+**Cost.** From the code: one more listing of the bases.
 
 **Tests.** `regressions/load/join_dry_run_after_other_folder.py`

@@ -193,19 +193,33 @@ public record FolderJoiner(Home home) {
    * Stops syncing a folder and deletes its index. The files stay.
    *
    * @param isForced whether to leave even if local changes are not acknowledged
-   * @return whether the folder was joined
+   * @return whether the folder was joined, or an earlier leave was interrupted
    */
   public boolean leaveFolder(String folderName, boolean isForced) throws IOException {
     String name = Names.normalizeFolderName(folderName);
-    Path root = DeviceSettings.readSettings(home).rootsByFolderName().get(name);
+    UnfinishedLeave leave = new UnfinishedLeave(home, name);
+    Path root = leave.findRoot();
     if (root == null) {
       new DeviceClient(home).reloadSettings();
       return false;
     }
-    if (!isForced) {
+    if (!isForced && isJoined(name)) {
       requireAcknowledged(name);
     }
-    DeviceSettings.removeFolder(home, name);
+    leave.saveRoot(root);
+    removeFolder(name, root);
+    leave.deleteRecord();
+    return true;
+  }
+
+  private boolean isJoined(String name) throws IOException {
+    return DeviceSettings.readSettings(home).rootsByFolderName().containsKey(name);
+  }
+
+  private void removeFolder(String name, Path root) throws IOException {
+    if (isJoined(name)) {
+      DeviceSettings.removeFolder(home, name);
+    }
     new DeviceClient(home).reloadSettings();
     FileSystem files = FileSystems.openRoot(home.directory());
     Membership membership = MembershipStore.loadMembership(files);
@@ -221,7 +235,6 @@ public record FolderJoiner(Home home) {
         removeMarkers(root, folder.id());
       }
     }
-    return true;
   }
 
   /**
@@ -229,14 +242,18 @@ public record FolderJoiner(Home home) {
    */
   public List<String> leaveArchivedFolder(String folderName) throws IOException {
     String name = Names.normalizeFolderName(folderName);
-    Path root = DeviceSettings.readSettings(home).rootsByFolderName().get(name);
+    UnfinishedLeave leave = new UnfinishedLeave(home, name);
+    Path root = leave.findRoot();
     if (root == null) {
       throw new IOException("folder '%s' is not joined".formatted(name));
     }
     ArchivedCopy copy = ArchivedCopy.compareWithArchive(home, name, FileSystems.openRoot(root));
+    leave.saveRoot(root);
     // Otherwise the deletes would be published if the folder is reopened.
-    leaveFolder(name, /* isForced= */ true);
-    return copy.deleteFiles();
+    removeFolder(name, root);
+    List<String> keptPaths = copy.deleteFiles();
+    leave.deleteRecord();
+    return keptPaths;
   }
 
   private static boolean hasMarker(Path root, FolderId folderId) {

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import no.flette.core.CopyNames;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
@@ -71,6 +73,7 @@ public final class JoinComparison {
   private final List<String> listedDirectories = new ArrayList<>();
   private final Map<String, Verdict> decidedPaths = new TreeMap<>();
   private final Map<FileId, Set<String>> movedPathsByFile = new HashMap<>();
+  private DotSet folderDots = DotSet.EMPTY;
 
   JoinComparison(FileSystem directory, Selection selection) throws IOException {
     this.directory = directory;
@@ -136,6 +139,10 @@ public final class JoinComparison {
         }
       }
     }
+  }
+
+  void addFolderDots(DotSet dots) {
+    folderDots = folderDots.computeUnion(dots);
   }
 
   void addFormerVersion(PathChange change) {
@@ -248,7 +255,10 @@ public final class JoinComparison {
     Verdict match = candidate.verdictsByHash.get(snapshot.hash());
     if (match != null) {
       return match;
-    } else if (shownVersions.findDot(path, snapshot) != null) {
+    }
+    // The journal may be that of another folder, which has used this directory.
+    Dot shownDot = shownVersions.findDot(path, snapshot);
+    if (shownDot != null && folderDots.containsDot(shownDot)) {
       return Verdict.OUTDATED;
     } else if (shownVersions.mustWithhold(path, snapshot, historyStartMillis)) {
       return Verdict.WITHHELD;

@@ -65,9 +65,11 @@ final class JoinPreview {
     PathFilter filter = readFilter(directory);
     comparison.addTree("", filter);
     readLiveVersions("", comparison::addLiveVersion);
-    readLog(comparison::addMove);
+    readLog(comparison::addMove, comparison::addFolderDots);
     readBases(comparison::addMove);
-    readLog(comparison::addFormerVersion);
+    comparison.addFolderDots(
+        ParsedCheckpoint.collectDots(connection.runOperation(search::listBases)));
+    readLog(comparison::addFormerVersion, _ -> {});
     comparison.reportVerdicts(
         readBases(comparison::addFormerVersion), filter.withSelection(selection), consumer);
   }
@@ -132,7 +134,7 @@ final class JoinPreview {
     }
   }
 
-  private void readLog(Consumer<PathChange> consumer) throws IOException {
+  private void readLog(Consumer<PathChange> consumer, Consumer<DotSet> onDots) throws IOException {
     LogSearch.Visitor visitor =
         new LogSearch.Visitor() {
           @Override
@@ -142,6 +144,7 @@ final class JoinPreview {
 
           @Override
           public void onSegment(CommittedSegment committed) {
+            onDots.accept(committed.segment().getDots());
             for (int index = 0; index < committed.segment().records().size(); index++) {
               consumer.accept(PathChange.ofRecord(committed, index));
             }
