@@ -60,6 +60,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [The simulator's open seeds](#simulator). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | None |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Wrong | [An upgrade from ccf68664 without `state/` undoes part of the queue](bugs/lost-index-at-upgrade-revives-deleted-entries.md); not attempted | `lost_index_at_upgrade_revives_deleted_entries.py` |
+| Wrong | [A restored home keeps a restriction that it had queued](bugs/copied-home-misses-colleagues-chmod.md) | `RecoveryPropertyScenarioTest#restrictionThatTheBackup*`; its seed 1068 |
 | Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
 | Wrong | [`--remove-new` leaves a selection, and an exchanged file's pin, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAnExchangedFile` |

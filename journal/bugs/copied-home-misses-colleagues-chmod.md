@@ -10,12 +10,14 @@ A proven match skips the probe, and so `ProbeSteps.addMissingPermissions`, while
 
 **Fix.** No match is proven if the file lacks any permission of its version.
 
-**Second cause.** A permission that the colleague had removed stayed, because the probe only adds. A successor kept it as a local restriction (seed 1068 of `RecoveryPropertyScenarioTest`).
+**Second cause.** A permission that the colleague had removed stayed, because the probe only adds. A successor kept it as a local restriction.
 
 **Second fix.** A path's record also has the permissions that came from its published version. If the file still has one that the version lacks, its row shows the version with it, and the installer removes it.
 A umask, a claim and a queued `chmod` set no such flag. The index must first have every record of the previous one, or a restriction that is not merged yet would be lifted.
 
 **Cost.** Derived from the code: three bits of a record's 58-bit check. A restricted file whose version is replaced by an unrestricted one waits for the search of the history.
-A permission still stays if the file had a queued operation, or its replaced version is collected.
+
+**Open.** A permission still stays if the file had a queued operation, or its replaced version is collected. Seed 1068 of `RecoveryPropertyScenarioTest` has a queued `chmod`, and still fails.
+Flagging a queued restriction too was rejected: it would be lifted if it was never published. `restrictionThatTheBackupHadQueued*` there is the expected failure.
 
 **Tests.** `CopiedRootScenarioTest.colleaguesNewPermission*`, `colleaguesRemovalOf*` and `restoredFileStaysRestricted*`; `copied_home_misses_colleagues_chmod.py`.

@@ -17,7 +17,7 @@ The tests of a lost queue, run with a rebuild, found three more. They are in `Co
 | A file that was installed just before the copy returned after its delete was collected. | Its row was not written yet. | The rebuild keeps the rows of interrupted installs. |
 | A rename that was not captured before the copy gets both names. | Without inode numbers it equals a duplicated file whose original the copy lacks. | Open. Both files are kept. `UndecidableCaseScenarioTest.renameBeforeACopy*` shows the equal evidence for a stopped daemon. A running one has marked the row as removed, but publishing that delete was rejected: a backup can have the mark of a file that has returned since. |
 
-Of seeds 1001 to 1200, run without checkpoints, 1068 failed: a restored home [kept a lifted restriction](copied-home-misses-colleagues-chmod.md).
+**Open.** Of seeds 1001 to 1200, run without checkpoints, 1068 fails: a restored home [keeps a lifted restriction](copied-home-misses-colleagues-chmod.md).
 
 **Cost.** Not measured.
 

@@ -16,10 +16,12 @@ import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,12 @@ class RecoveryPropertyScenarioTest extends BaseSpoolScenarioTest {
       })
   void recoveriesChangeNothing(String history) throws IOException {
     assertRecoveriesChangeNothing(1, List.of(history.split("; ", -1)));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "(owner-only)")
+  void restrictionThatTheBackupHadQueuedIsLifted() throws IOException {
+    recoveriesChangeNothing("restrict z.dwg; publish; alpha replace B/y.dwg z.dwg; RESTORE_HOME");
   }
 
   private void assertRecoveriesChangeNothing(long seed, List<String> history) throws IOException {
