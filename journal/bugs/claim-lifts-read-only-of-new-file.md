@@ -15,6 +15,8 @@ instead, which [left ordinary copies read-only](copy-of-claimed-file-stays-read-
 Timestamps missed a `chmod` within the clock tick of the write, and one that a change of the directory followed. On Linux the watcher now reports new attributes after a file's close.
 For a file without any event, as in a new directory, only a change time that equals the directory's modification time still counts as a rename.
 
+An independent tester (a model) found that a `touch` has the same event. Its access time now tells it apart, except within the clock tick of the copy's creation.
+
 **Cost.** From the code: one more `fcntl` per opened file, one more event per `chmod`, and a flush of the watcher per possible copy. A copy that is renamed into a directory that is not watched yet,
 as by `rsync -r` without `-t`, can stay read-only. So does one by Python's `shutil.copy`, which a short run had hidden before.
 

@@ -11,6 +11,7 @@ COMMANDS_BY_CASE = {
     "renamed_copy": "cp plan.dwg new.dwg; sleep 0.05; mv new.dwg copy.dwg",
     "tar": "tar c plan.dwg | tar x --transform s/plan/copy/",
     "renamed_original": "cp plan.dwg copy.dwg; mv plan.dwg old.dwg",
+    "touch": "cp plan.dwg copy.dwg; sleep 0.011; touch -c copy.dwg",
     "plain": "cp plan.dwg copy.dwg",
 }
 if "--late-mode" in sys.argv:

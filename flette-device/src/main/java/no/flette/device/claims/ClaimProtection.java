@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import no.flette.core.Change;
@@ -164,12 +165,26 @@ public final class ClaimProtection {
     if (directory == null || current == null || !captured.hasSizeAndTimeOf(current)) {
       return false;
     }
+    AttributeEvents.Evidence evidence =
+        events == AttributeEvents.Evidence.LATER_CHANGE && isTouched(diskPath, current)
+            ? AttributeEvents.Evidence.NO_LATER_CHANGE
+            : events;
     for (ProtectedFile original : originals) {
-      if (original.mayBeOriginalOf(current, directory, events)) {
+      if (original.mayBeOriginalOf(current, directory, evidence)) {
         context.getFileSystem().setOwnerWritable(diskPath, true);
       }
     }
     return true;
+  }
+
+  /** A {@code touch} has the event of a {@code chmod}, but also sets the access time. Blocking. */
+  private boolean isTouched(String diskPath, FileStat stat) throws IOException {
+    long accessMillis = context.getFileSystem().readAccessMillis(diskPath);
+    long birthNanos = context.getFileSystem().readBirthNanos(diskPath);
+    return stat.changeNanos() == stat.modifiedNanos()
+        && accessMillis == TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos())
+        && birthNanos != 0
+        && accessMillis > TimeUnit.NANOSECONDS.toMillis(birthNanos);
   }
 
   private void observeRow(Entry before, Entry after) {
