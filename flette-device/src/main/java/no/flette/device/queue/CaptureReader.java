@@ -15,6 +15,7 @@ import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.LinkTargets;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.rows.LocalFile;
 import no.flette.device.index.rows.Snapshot;
@@ -226,7 +227,8 @@ public final class CaptureReader {
   }
 
   private DiskState readSymlink(String path, FileStat stat, boolean isRacy) throws IOException {
-    String target = fileSystem.readSymlink(path);
+    // Equal links of two devices must be equal items, however each spells them.
+    String target = LinkTargets.spellTarget(path, fileSystem.readSymlink(path), name -> name);
     byte[] bytes = target.getBytes(StandardCharsets.UTF_8);
     if (bytes.length > ItemCodec.MAX_SYMLINK_TARGET_BYTES) {
       return new DiskState.Unreadable(

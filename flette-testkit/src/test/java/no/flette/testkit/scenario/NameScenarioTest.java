@@ -138,6 +138,20 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void concurrentLinksThatDifferInSpellingAreOneLink() throws IOException {
+    writeAndSync(alpha, DECOMPOSED, "content");
+    setPaused(beta, true);
+    alpha.getDisk().createSymlink("link", DECOMPOSED);
+    beta.getDisk().createSymlink("link", COMPOSED);
+    runFor(5);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertThat(gamma.listConflicts()).isEmpty();
+    assertThat(gamma.listEntries()).containsOnlyKeys(COMPOSED, "link");
+  }
+
+  @Test
   void crashWithinACaseOnlyRenamePublishesNothing() throws IOException {
     writeAndSync(alpha, "plan", "plan");
     crashBefore(beta, Operation.RENAME, "plan"::equals);
