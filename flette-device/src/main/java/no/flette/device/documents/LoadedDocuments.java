@@ -306,7 +306,7 @@ public final class LoadedDocuments implements Closeable {
       pinUnlockedDocument(intent.path(), intent.previous());
     }
     if (!monitor.equals(ReadMonitor.NONE) && unreadVersions.isCreationUnderLock(intent)) {
-      pinUnsavedDocument(intent);
+      pinUnsavedDocument(intent.path(), intent.next());
     }
     if (isMonitored(intent)) {
       if (intent.previous() == null) {
@@ -352,14 +352,13 @@ public final class LoadedDocuments implements Closeable {
   }
 
   /** A hold would also block the download of a file on demand, whose lock file may come first. */
-  private void pinUnsavedDocument(Intent intent) {
-    String path = intent.path();
+  private void pinUnsavedDocument(String path, @Nullable LocalFile next) {
     if (!types.matchesPath(path)) {
       unlocked.addPath(path);
       unlocked.markRelocked(path);
     }
     if (findPinned(path) == null) {
-      putDocument(path, UnreadVersions.createEmptyBase(intent));
+      putDocument(path, UnreadVersions.createEmptyBase(next));
     }
   }
 
@@ -385,7 +384,13 @@ public final class LoadedDocuments implements Closeable {
 
   /** Call before a merged move is applied to the disk. */
   public void beginMove(String sourcePath, String targetPath) {
-    pinUnlockedDocument(sourcePath, findDocumentRow(sourcePath));
+    LocalFile moved = findDocumentRow(sourcePath);
+    pinUnlockedDocument(sourcePath, moved);
+    if (!monitor.equals(ReadMonitor.NONE)
+        && moved != null
+        && unreadVersions.hasOwnLock(context.index().getDiskPath(targetPath))) {
+      pinUnsavedDocument(targetPath, moved);
+    }
     if (isMonitored(sourcePath) || isMonitored(targetPath)) {
       monitor.deliverEvents();
       beginReplacement(sourcePath);

@@ -100,7 +100,7 @@ public final class UnreadVersions {
    */
   public Optional<UnreadVersion> prepareSwap(Intent intent, @Nullable Pin pin, boolean isRecovery) {
     boolean isNewUnderLock = !hasReadEvents && isCreationUnderLock(intent);
-    LocalFile previous = isNewUnderLock ? createEmptyBase(intent) : intent.previous();
+    LocalFile previous = isNewUnderLock ? createEmptyBase(intent.next()) : intent.previous();
     LocalFile next = intent.next();
     if (hasReadEvents
         || previous == null
@@ -148,15 +148,19 @@ public final class UnreadVersions {
 
   /**
    * Returns whether {@code intent} creates a document that an application has open but has not
-   * saved yet: it has a lock file that belongs to no other file. Blocking only if a lock file is
-   * known.
+   * saved yet. Blocking only if a lock file is known.
    */
   boolean isCreationUnderLock(Intent intent) {
-    if (intent.previous() != null || intent.next() == null || !isDocument(intent.next())) {
-      return false;
-    }
-    String directory = PathKeys.getParent(intent.diskPath());
-    String name = PathKeys.getName(intent.diskPath());
+    return intent.previous() == null
+        && intent.next() != null
+        && isDocument(intent.next())
+        && hasOwnLock(intent.diskPath());
+  }
+
+  /** Returns whether {@code diskPath} has a lock file that belongs to no other file. */
+  boolean hasOwnLock(String diskPath) {
+    String directory = PathKeys.getParent(diskPath);
+    String name = PathKeys.getName(diskPath);
     return context.lockNames().listKnownNames(directory).stream()
         .anyMatch(lockName ->
             IgnoreRules.isLockFor(lockName, name) && isOnlyLockOf(directory, lockName, name));
@@ -176,9 +180,9 @@ public final class UnreadVersions {
     }
   }
 
-  /** Returns the row of an application that has loaded no version at the intent's path. */
-  static LocalFile createEmptyBase(Intent intent) {
-    return LocalFile.ofUnpublished(Objects.requireNonNull(intent.next()).snapshot(), null);
+  /** Returns the row of an application that has loaded no predecessor of {@code next}. */
+  static LocalFile createEmptyBase(@Nullable LocalFile next) {
+    return LocalFile.ofUnpublished(Objects.requireNonNull(next).snapshot(), null);
   }
 
   /** Returns whether {@code row} may have been loaded under a lock file during a stop. */

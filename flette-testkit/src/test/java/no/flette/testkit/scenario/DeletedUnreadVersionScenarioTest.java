@@ -169,6 +169,25 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void firstSaveUnderALockFileConflictsWithAFileThatWasRenamedThere() throws IOException {
+    saveOverARenamedFile(FileSystemProfile.LINUX);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "versions after the stale save")
+  void firstSaveWithoutReadEventsConflictsWithAFileThatWasRenamedThere() throws IOException {
+    saveOverARenamedFile(FileSystemProfile.MACOS);
+  }
+
+  private void saveOverARenamedFile(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    writeAndSync(alpha, "draft.dwg", "unread");
+    runActions("save:a.dwl wait");
+    alpha.getDisk().renamePath("draft.dwg", "a.dwg");
+    assertBothVersions("wait save:a.dwg wait");
+  }
+
+  @Test
   @ExpectedFailure(messagePart = "versions after the stale save")
   void staleSaveWhoseLockFilesNoDaemonHasSeenIsAConflict() throws IOException {
     installAfterALockFileInAStop();
