@@ -34,11 +34,12 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Harm | Bug | Expected failure |
 |---|---|---|
 | Loss | [On macOS and Windows, a first save replaces a file that was renamed there](bugs/new-file-under-lock-hides-conflict.md) | `DeletedUnreadVersionScenarioTest#firstSaveWithoutReadEvents*` |
+| Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15 | `BundleSaveScenarioTest#fileWhoseConflictCopy*` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
 | Loss | The rest of A23: [a stop during the catch-up after a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
-| Wrong, caused | [A bundle that is rewritten in place undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md) | `BundleSaveScenarioTest#saveInPlace*` |
+| Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md); an attempt was undone | `bundle_save_undoes_concurrent_changes.py`; `BundleSaveScenarioTest` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
 | Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
 | Wrong | [A file returns if its directory is deleted while a rename of that is being published](bugs/late-keep-undoes-delete.md) | `UndoneDeleteScenarioTest#deleteOfAPartlyPublishedRename*` |

@@ -8,7 +8,9 @@ was lifted on every device, their own included. Of the files with unchanged byte
 **Cause.** One file with other bytes now makes the directory a re-creation (`RecreatedDirectories.isLostVersion`), so every entry is deleted and created.
 `RowCapture.addRecreations` gives the new directories no sources, and a new file takes only the owner-only flag from its sources.
 
-**Fix.** A re-created directory inherits a concurrent `chmod 700` (477c9abb). And a directory is saved, not re-created, if all of this holds:
+**Fix.** A re-created directory inherits a concurrent `chmod 700` (477c9abb). The rest is open.
+
+**Failed attempt.** 0e8a8996 took a directory for a save, and no re-creation, if all of this held:
 
 | Evidence | Source |
 |---|---|
@@ -16,8 +18,8 @@ was lifted on every device, their own included. Of the files with unchanged byte
 | It was complete at most 1 s earlier, and is no other synced directory. | Its modification time, or the change time of a sampled file |
 | At least half of the 32 sampled files are unchanged. | Their hashes; for a file over one chunk, its size |
 
-Such a save is then an edit of the changed files, as in 0b4be7ca. So it follows a concurrent rename of the bundle, like [every atomic save of a file](replacement-removes-renamed-version.md).
-`rm -r D; cp -r Template D`, and a directory that was prepared earlier, still keep both directories.
+Such a save was an edit of the changed files, so it replaced those of a concurrently renamed directory. A tester [made six other replacements pass for it](replaced-directory-passes-for-bundle.md).
+That loss is worse than a returning file, and no threshold excludes it, so the change was undone.
 
 **Options that were not built.** No operation gives an unchanged file both outcomes, since a node has one path:
 
@@ -29,8 +31,6 @@ Such a save is then an edit of the changed files, as in 0b4be7ca. So it follows 
 
 Timestamps alone were not enough: a small bundle is written and renamed within one tick of the kernel's clock.
 
-**Open.** A bundle that is deleted and written again in place, or of which most files change, still undoes such changes. So does a quick save without inotify, or one that a restart interrupts.
+**Cost.** None.
 
-**Cost.** A script that prepares a mostly equal directory and swaps it in at once edits the files that a colleague has renamed meanwhile. One `stat` per replaced directory. Not measured.
-
-**Test.** `BundleSaveScenarioTest`, whose `#saveInPlace*` is expected to fail; `bundle_save_undoes_concurrent_changes.py`.
+**Test.** Expected to fail: three tests of `BundleSaveScenarioTest`, and `bundle_save_undoes_concurrent_changes.py`.

@@ -13,6 +13,8 @@ The new files replaced those in `Archive`, and the others there were deleted, on
 | It was renamed into place. | `cp -r` with umask 002, and in some runs `tar -m`. They end with a `chmod` of the directory, so a write beside it within 1 s completes the times of a rename. |
 | It was complete at most 1 s earlier. | An old directory that is changed after its rename, because `isRecentAtChange` accepts every later time. |
 
-**Fix.** Open.
+**Fix.** That change is undone, so [its bug](bundle-save-undoes-concurrent-changes.md) is open again.
 
-**Test.** `replaced_directory_passes_for_bundle.py`.
+**Cost.** None.
+
+**Test.** `BundleSaveScenarioTest#saveReplacesNoRenamedFile`; `replaced_directory_passes_for_bundle.py`.

@@ -20,12 +20,12 @@ The user's files arrived at the new names, and the renamed versions left every w
 **Regressions,** found by an independent tester (a model). A re-created directory lost a colleague's concurrent `chmod 700`; it now names the replaced one as a source.
 The delete of a conflict's main file is a choice, so replaced and deleted versions returned (`slow_save_revives_conflict_versions.py`); the first two rules now omit a file in conflict, and a directory with one. The first repair saw only the 32 sampled files.
 
-Later fixes narrowed the second rule to [exclude a saved bundle](bundle-save-undoes-concurrent-changes.md), and to [include a directory with a conflict](conflict-makes-recreated-directory-a-save.md).
+The second rule [includes a directory with a conflict](conflict-makes-recreated-directory-a-save.md). It lets [the save of a bundle undo concurrent changes](bundle-save-undoes-concurrent-changes.md).
 
 **Not changed.** A source that is younger than 1 s, or was never captured, is every atomic save. Keeping both files there would stop all such edits from following a rename.
 A directory without inode numbers that returns empty, or with a former name and its old birth time, equals ordinary deletes and edits.
 
-**Cost.** A bundle that is rewritten in place, and a save whose temporary file rests for over 1 s, stay at the old name in such a race, beside their renamed predecessors. The history lists them as deleted and created.
+**Cost.** A saved bundle, and a save whose temporary file rests for over 1 s, stay at the old name in such a race, beside their renamed predecessors. The history lists them as deleted and created.
 A colleague's edit of a file that the bundle's save rewrote unchanged is a conflict. Such a save is captured 1 s later.
 
 **Tests.** `ReplacedDirectoryScenarioTest#recreatedDirectoryInherits*`, `OverwritingRenameScenarioTest#slowSaveOfAConflict*`, `OverwritingRenameScenarioTest#ownFile*`, `DirectoryReplacementScenarioTest#directoryWithAllFormerNames*`, `UndecidableCaseScenarioTest#recreatedDirectory*`.

@@ -149,9 +149,6 @@ final class InodeTree {
     inode.changeNanos = getTimestampNanos();
     touchParent(inode);
     notifyWatchers(inode, isNewFile ? Watcher.Kind.WRITING : Watcher.Kind.CHANGED);
-    if (source != null && target != null && inode.isDirectory()) {
-      watchers.forEach(watcher -> watcher.reportDirectoryMove(target));
-    }
     notifyReadMonitor(inode, ReadMonitor.Kind.WRITTEN);
   }
 

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import no.flette.core.PathKeys;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.Watcher;
@@ -65,17 +64,6 @@ final class SimulatedWatcher implements Watcher {
     boolean isSourceWatched = pathsByDirectory.containsKey(source.directory());
     if (isSourceWatched != pathsByDirectory.containsKey(target.directory())) {
       reportEvent(isSourceWatched ? source : target, Kind.UNPAIRED_RENAME);
-    }
-  }
-
-  /** Call after the {@link Kind#CHANGED} of {@code target}. Both events are dropped together. */
-  void reportDirectoryMove(Inode.Location target) {
-    String directory = pathsByDirectory.get(target.directory());
-    if (directory != null && !batch.isEmpty()) {
-      String path = PathKeys.joinPath(directory, target.name());
-      if (batch.getLast().equals(new Event(Kind.CHANGED, path))) {
-        batch.add(new Event(Kind.DIRECTORY_MOVED_IN, path));
-      }
     }
   }
 

@@ -1,6 +1,5 @@
 package no.flette.device.capture;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
@@ -32,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Recognizes a directory that was deleted and created again before its delete settled: it has
  * another inode or birth time, or a removal event. None of its former files has survived, and one
- * of their names is unused or has other bytes. Neither an exact copy nor a saved bundle is one,
- * unless it is another indexed directory.
+ * of their names is unused or has other bytes. An exact copy replaces no version, unless it is
+ * another indexed directory.
  */
 public record RecreatedDirectories(FolderContext context, PathTable table) {
   private static final int MAX_LISTED_ENTRY_COUNT = 256;
@@ -57,29 +55,6 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
     }
     inodes.setOrigins(path, listOrigins(path, stat));
     sampleFiles(path);
-    getFormerFiles()
-        .putSuccessor(path, new FormerFiles.Successor(stat, hasRenameTimes(path, stat)));
-  }
-
-  /** Blocking. A rename sets the change time of a directory, and modifies its parent. */
-  private boolean hasRenameTimes(String path, FileStat stat) {
-    if (!RenameProbe.hasRenameTime(stat) || !isRecentAtChange(stat.modifiedNanos(), stat)) {
-      return false;
-    }
-    try {
-      FileStat parent =
-          context.getFileSystem().statPath(context.index().getDiskPath(PathKeys.getParent(path)));
-      return parent != null
-          && parent.modifiedNanos() >= stat.changeNanos()
-          && parent.modifiedNanos() - stat.changeNanos() <= DeleteRules.SETTLE_DELAY.toNanos();
-    } catch (IOException _) {
-      return false; // The scan of the parent reports the error.
-    }
-  }
-
-  /** Returns whether {@code timeNanos} is at most the settle delay before the change time. */
-  private static boolean isRecentAtChange(long timeNanos, FileStat stat) {
-    return stat.changeNanos() - timeNanos <= DeleteRules.SETTLE_DELAY.toNanos();
   }
 
   /** Returns the nodes of the directory that was renamed to {@code path}, unless that is a save. */
@@ -179,11 +154,6 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
 
   /** Call once the ancestors of {@code path} are known to be no such directories. */
   void forgetAncestors(String path) {
-    for (String directory : listSampledAncestors(path).reversed()) {
-      if (isSavedBundle(directory)) {
-        getFormerFiles().listSubdirectories(directory).forEach(this::removeSample);
-      }
-    }
     listSampledAncestors(path).forEach(this::removeSample);
   }
 
@@ -221,45 +191,11 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
   /** Returns the outermost such directory above {@code path}. */
   @Nullable String findAncestor(String path) {
     return listSampledAncestors(path).reversed().stream()
-        .takeWhile(directory -> !isSavedBundle(directory))
         .filter(directory ->
             isPresent(directory)
                 && (hasOrigin(directory) || (hasNoSurvivor(directory) && hasLostFile(directory))))
         .findFirst()
         .orElse(null);
-  }
-
-  /**
-   * Returns whether {@code directory} is an application's copy of the former one: it was renamed
-   * into place as soon as it was complete, and at least half of the former files are unchanged.
-   */
-  private boolean isSavedBundle(String directory) {
-    FormerFiles.Successor successor = getFormerFiles().findSuccessor(directory);
-    if (successor == null || successor.stat().changeNanos() == 0 || hasOrigin(directory)) {
-      return false;
-    }
-    FileStat stat = successor.stat();
-    long eventNanos =
-        TimeUnit.MILLISECONDS.toNanos(getFormerFiles().getRenameEventMillis(directory));
-    Set<String> paths = getFormerFiles().getSample(directory).keySet();
-    return (successor.hasRenameTimes() || isRecentAtChange(eventNanos, stat))
-        && (isRecentAtChange(stat.modifiedNanos(), stat)
-            || paths.stream()
-                .map(this::findScannedStat)
-                .anyMatch(file -> file != null && isRecentAtChange(file.changeNanos(), stat)))
-        && !paths.isEmpty()
-        && 2 * paths.stream().filter(this::mayBeUnchanged).count() >= paths.size();
-  }
-
-  /** A large file is hashed only by its upload, so its size counts. */
-  private boolean mayBeUnchanged(String path) {
-    LocalFile row = context.index().getEntry(path).getMain();
-    FileStat stat = findScannedStat(path);
-    if (row == null || stat == null || stat.size() != row.snapshot().stat().size()) {
-      return false;
-    }
-    Hash hash = findReadHash(path);
-    return hash == null || hash.equals(row.snapshot().hash());
   }
 
   private boolean hasLostFile(String directory) {
@@ -333,18 +269,15 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
     if (stat == null) {
       return isLostFile(path);
     }
+    LocalChange change = Objects.requireNonNull(table.findTask(path)).getChange();
+    Hash hash =
+        change.getState() instanceof DiskState.Present present
+            ? present.hash()
+            : change.modifiedHash;
     return row != null
         && isFormerFile(row)
         && !row.snapshot().hasSizeAndTimeOf(stat)
-        && !row.snapshot().hash().equals(findReadHash(path));
-  }
-
-  /** Requires a change at {@code path}. */
-  private @Nullable Hash findReadHash(String path) {
-    LocalChange change = Objects.requireNonNull(table.findTask(path)).getChange();
-    return change.getState() instanceof DiskState.Present present
-        ? present.hash()
-        : change.modifiedHash;
+        && !row.snapshot().hash().equals(hash);
   }
 
   private boolean isLostFile(String path) {

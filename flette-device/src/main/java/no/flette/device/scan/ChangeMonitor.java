@@ -152,14 +152,6 @@ public final class ChangeMonitor implements Closeable {
       completeCookie(diskPath);
     } else if (event.kind() == Watcher.Kind.UNPAIRED_RENAME) {
       scanner.getDetector().getPoller().addUnpairedRename(PathKeys.normalizePath(diskPath));
-    } else if (event.kind() == Watcher.Kind.DIRECTORY_MOVED_IN) {
-      context
-          .index()
-          .getMoves()
-          .inodes()
-          .getFormerFiles()
-          .addRenameEvent(
-              PathKeys.normalizePath(diskPath), context.environment().clock().getWallMillis());
     } else if (event.kind() == Watcher.Kind.CLOSED) {
       engine.reportWrite(PathKeys.normalizePath(diskPath));
     } else if (event.kind() == Watcher.Kind.WRITING) {

@@ -186,9 +186,6 @@ final class InotifyWatcher implements Watcher {
         events.add(new Event(Kind.ATTRIBUTES, path));
       }
       events.add(new Event(classifyEvent(mask, path), path));
-      if ((mask & IN_ISDIR) != 0 && (mask & IN_MOVED_TO) != 0) {
-        events.add(new Event(Kind.DIRECTORY_MOVED_IN, path));
-      }
     }
   }
 

@@ -15,8 +15,6 @@ public interface Watcher extends Closeable {
     CHANGED,
     /** Precedes the {@link #CHANGED} of a close after writing, on the platforms that can tell. */
     CLOSED,
-    /** Follows the {@link #CHANGED} of a directory's rename, on the platforms that can tell. */
-    DIRECTORY_MOVED_IN,
     /** Precedes the {@link #CHANGED} of a file's new attributes, on the platforms that can tell. */
     ATTRIBUTES,
     /** An entry was deleted or moved away. */

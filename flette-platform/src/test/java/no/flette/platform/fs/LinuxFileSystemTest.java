@@ -91,21 +91,6 @@ class LinuxFileSystemTest extends HostFileSystemContract {
   }
 
   @Test
-  void watcherTellsARenamedDirectoryFromACreatedOne() throws IOException {
-    try (var _ = startWatcher("")) {
-      fileSystem.createDirectory("created");
-      writeFile("file", "a");
-      fileSystem.renamePath("file", "renamed-file");
-      fileSystem.renamePath("created", "renamed");
-      waitForEvent(Watcher.Kind.DIRECTORY_MOVED_IN, "renamed");
-      assertThat(events)
-          .filteredOn(event -> event.kind() == Watcher.Kind.DIRECTORY_MOVED_IN)
-          .extracting(Watcher.Event::path)
-          .containsExactly("renamed");
-    }
-  }
-
-  @Test
   void detectsMountPoints() throws IOException {
     assertThat(FileSystems.openRoot(Path.of("/")).statPath("proc").isMountPoint()).isTrue();
   }

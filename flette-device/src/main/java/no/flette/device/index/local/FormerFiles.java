@@ -1,12 +1,10 @@
 package no.flette.device.index.local;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import no.flette.core.FileId;
@@ -17,19 +15,10 @@ import no.flette.device.index.store.RowReader;
 import no.flette.device.index.store.RowWriter;
 import no.flette.device.index.store.Table;
 import no.flette.device.index.store.Transactions;
-import no.flette.platform.fs.FileStat;
 import no.flette.platform.store.KeyValueStore;
-import org.jspecify.annotations.Nullable;
 
 /** A sample of the files that each recently replaced directory had, by path. */
 public final class FormerFiles {
-  /**
-   * The directory that has replaced a sampled one.
-   *
-   * @param hasRenameTimes whether its timestamps and its parent's show that it was renamed there
-   */
-  public record Successor(FileStat stat, boolean hasRenameTimes) {}
-
   private static final int MAX_DIRECTORY_COUNT = 2048;
 
   private final KeyValueStore store;
@@ -37,8 +26,6 @@ public final class FormerFiles {
   private final NavigableMap<String, Map<String, Snapshot>> samplesByDirectory = new TreeMap<>();
 
   private final Set<FileId> deletedDirectories = new HashSet<>();
-  private final Map<String, Successor> successorsByDirectory = new HashMap<>();
-  private final SequencedMap<String, Long> renameMillisByDirectory = new LinkedHashMap<>();
 
   FormerFiles(KeyValueStore store, Transactions transactions) {
     this.store = store;
@@ -89,30 +76,6 @@ public final class FormerFiles {
     transactions.markDirty();
   }
 
-  /** Remembers {@code successor} for this run, while {@code directory} has a sample. */
-  public void putSuccessor(String directory, Successor successor) {
-    if (hasSample(directory)) {
-      successorsByDirectory.put(directory, successor);
-    }
-  }
-
-  public @Nullable Successor findSuccessor(String directory) {
-    return successorsByDirectory.get(directory);
-  }
-
-  /** Records the watch event of a rename to {@code directory}. It can precede the sample. */
-  public void addRenameEvent(String directory, long wallMillis) {
-    renameMillisByDirectory.putLast(directory, wallMillis);
-    if (renameMillisByDirectory.size() > MAX_DIRECTORY_COUNT) {
-      renameMillisByDirectory.pollFirstEntry();
-    }
-  }
-
-  /** Returns the time of the last {@link #addRenameEvent} for {@code directory}, or 0. */
-  public long getRenameEventMillis(String directory) {
-    return renameMillisByDirectory.getOrDefault(directory, 0L);
-  }
-
   /** Returns an empty map if {@code directory} has no sample. */
   public Map<String, Snapshot> getSample(String directory) {
     return samplesByDirectory.getOrDefault(directory, Map.of());
@@ -121,7 +84,6 @@ public final class FormerFiles {
   /** Does nothing if {@code directory} has another sample than {@code snapshotsByPath}. */
   public void removeSample(String directory, Map<String, Snapshot> snapshotsByPath) {
     if (samplesByDirectory.remove(directory, snapshotsByPath)) {
-      successorsByDirectory.remove(directory);
       store.deleteKey(Table.FORMER_FILES.getKey(directory));
       transactions.markDirty();
     }
