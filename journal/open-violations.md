@@ -66,6 +66,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
 | Wrong | [`--remove-new` leaves a selection, and an exchanged file's pin, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAnExchangedFile` |
+| Wrong | [A restored server vouches after reading only wiped peers](bugs/restored-server-vouches-with-wiped-peer.md) | `restored_server_vouches_with_wiped_peer.py` |
 | Hang | U31: a busy device is minutes behind | None. The cause is the event loop's processor time, which a scenario's virtual time does not count. |
 | Hang | [Changes wait for a saturated disk](bugs/backlog-misses-deadline.md) | None. A scenario with a slow disk passes. |
 | Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | `SlowRebuildScenarioTest#deleteIsPublished*` |

@@ -14,3 +14,6 @@ Found by an independent tester (a model): `regressions/load/collection_waits_for
 | A checkpoint before a delete is acknowledged | Its cost grows with the folder, against I9. |
 | A checkpoint at an orderly stop | It would pass the script, but not help a laptop that is closed or loses its network. |
 | Commits name the ranges that they free | Other versions, and concurrent ones, may use them. It changes the protocol. |
+
+Only the last option needs no device after the delete, so only it would keep the promise. A server could then drop the references of the segments and base groups in that commit's context, and leave those of concurrent ones.
+That needs a reference count per range in the writer's index, and a new protocol version. A second review by reading found no way within protocol 4, and built nothing either.

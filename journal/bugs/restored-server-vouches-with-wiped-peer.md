@@ -11,6 +11,6 @@
 although all their evidence is its own. All 10 holders have lost the commit or are down, which exceeds the fault budget that the code's comment names; the manual states
 no such condition. Three restored servers cannot be told from three restarted ones, but wiped ones know that they are wiped. 045537e3 has this too.
 
-**Fix.** Open.
+**Fix.** Open, and not attempted. A server could refuse the evidence of a peer that it has seen wiped in this run. But it may first read that peer after the peer's recovery, so the peer would have to report whose logs it has read.
 
 **Tests.** `regressions/load/restored_server_vouches_with_wiped_peer.py`
