@@ -1,0 +1,12 @@
+# A restore with `--remove-new` lifts local restrictions after a new extension in a moved directory
+
+**Found by.** An independent tester (a model), with `remove_new_loses_access_after_new_extension.py`. 77487081 has it too.
+
+**Symptom.** A file has mode 0640 on one device. A colleague renames its directory, adds `.locked` to its name, and restores the earlier time. It then has 0644 there.
+
+**Cause.** By reading: the new extension ends the node, so the source that the restore names is no longer shown. `FormerAccess` has the rights only under the renamed directory.
+
+**A related case.** After a second exchange of two directories and its restore, the pin stayed at the other directory, and one file of 0640 had 0644.
+The directories have two nodes each then, and `Restorations.restoreMovedDirectory` looks only at the first moved one. This has no script.
+
+**Fix.** Open.
