@@ -8,16 +8,15 @@
 
 | Seed | Why the inode differs | State |
 |---|---|---|
-| 2747620 | A backup with timestamps was restored in the second after the rename. | The fix covers that evidence. |
+| 2747620 | A backup with timestamps was restored in the second after the rename. | Open |
 | 3103052 | The same for a symbolic link, without timestamps, under invalid rules. | Open |
 | 2740048, 3107428 | The file was saved and renamed before any scan, or while the daemon was stopped. | Open. Its bytes are new too, so nothing on the disk relates the names. |
 
-**Fix.** A delete also waits for a new file with its size and modification time, unless the bytes are known to differ. That is the rule of a disk without inode numbers. It only orders the two: the file does not become a move.
+**Failed attempt.** In c90700b3, a delete also waited for a new file with its size and modification time. That is also the evidence of `cp -a`, so on a full grid a refused copy blocked the deletes of its originals,
+which were to free the space. An independent tester (a model) found that, and the change was undone.
 
 **Not chosen.** Equal bytes alone: a large file is hashed only by its upload, and a queued one not before its turn. Waiting for every recent new file: on a full grid no delete could free space.
 
 **Not reproduced.** The seeds' own timing depends on their commit. In 48 scenario variants with a restore, the start of a rebuild kept both names or the order was right. So the test copies the file with its time.
 
-**Cost.** After `cp -p a b; rm a`, the delete waits for `b`. A second map entry per pending new file. Not measured.
-
-**Test.** `DeleteOrderScenarioTest#deleteAwaitsANewNameWithItsSizeAndTime`.
+**Test.** `DeleteOrderScenarioTest#deleteAwaitsANewNameWithItsSizeAndTime`, which is expected to fail.

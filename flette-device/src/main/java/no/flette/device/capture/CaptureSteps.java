@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import no.flette.core.Capture;
 import no.flette.core.Content;
 import no.flette.core.DirectoryMove;
@@ -132,13 +131,7 @@ public record CaptureSteps(
     RowCapture action = beginAction(timeMillis, task.path::equals);
     action.addDelete(task.path);
     addRecreations(action, task.path);
-    List<Long> dependencies =
-        Stream.concat(
-                listNewNames(task).stream(),
-                renameCandidates.streamCapturedCopies(context.index().getEntry(task.path)))
-            .distinct()
-            .toList();
-    commitAction(action, task.lane, task.getChange().generation, null, dependencies);
+    commitAction(action, task.lane, task.getChange().generation, null, listNewNames(task));
     finishCapture(task);
   }
 
@@ -379,7 +372,8 @@ public record CaptureSteps(
     }
     commitAction(action, task.lane, task.getChange().generation, draft.content(), dependencies);
     if (!action.getSavedDots().isEmpty()) {
-      renameCandidates.addCapturedTarget(task.path, draft.snapshot(), queue.getNextSequence() - 1);
+      renameCandidates.addCapturedTarget(
+          task.path, draft.snapshot().stat(), queue.getNextSequence() - 1);
     }
   }
 

@@ -132,7 +132,7 @@ public record ChangeOrder(
             ? Stream.concat(
                 candidates.listReplacedFileTargets(entry).stream(),
                 streamPostponedTargets(task, task.path::equals))
-            : Stream.concat(candidates.listTargets(entry).stream(), candidates.streamCopies(entry));
+            : candidates.listTargets(entry).stream();
     return targets
         .filter(target -> !awaitsDelete(target, task.path, new HashSet<>()))
         .map(target -> new ChangeFacts.NewName(target.path, false, target.isExempt))

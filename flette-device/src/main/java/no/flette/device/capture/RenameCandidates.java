@@ -62,15 +62,13 @@ public final class RenameCandidates {
     static final Comparator<Key> ORDER = FILE_ORDER.thenComparing(Key::path);
 
     static Key of(FileStat stat, String path) {
-      return stat.inode() != 0 ? new Key(stat.inode(), 0, 0, path) : ofSizeAndTime(stat, path);
-    }
-
-    static Key ofSizeAndTime(FileStat stat, String path) {
-      return new Key(0, stat.size(), stat.modifiedNanos(), path);
+      return stat.inode() != 0
+          ? new Key(stat.inode(), 0, 0, path)
+          : new Key(0, stat.size(), stat.modifiedNanos(), path);
     }
   }
 
-  private record CapturedTarget(String path, Snapshot snapshot, long sequence) {}
+  private record CapturedTarget(String path, FileStat stat, long sequence) {}
 
   private final FolderIndex index;
   private final PathTable table;
@@ -82,9 +80,6 @@ public final class RenameCandidates {
 
   /** The tasks that have a {@code LocalChange#newFileStat}. */
   private final NavigableMap<Key, PathTask> targets = new TreeMap<>(Key.ORDER);
-
-  /** The same by size and time, for those that have an inode number and no row. */
-  private final NavigableMap<Key, PathTask> copies = new TreeMap<>(Key.ORDER);
 
   /** The keys in {@link #sources} of each unfinished path. */
   private final Map<String, List<Key>> sourceKeysByPath = new HashMap<>();
@@ -158,9 +153,6 @@ public final class RenameCandidates {
         || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), ""))) {
       task.getChange().newFileStat = stat;
       targets.put(Key.of(stat, task.path), task);
-      if (stat.inode() != 0 && (file == null || file.hasUnknownBase())) {
-        copies.put(Key.ofSizeAndTime(stat, task.path), task);
-      }
     }
   }
 
@@ -170,7 +162,6 @@ public final class RenameCandidates {
     vanishedDirectories.remove(task.path);
     if (task.change != null && task.change.newFileStat != null) {
       targets.remove(Key.of(task.change.newFileStat, task.path));
-      copies.remove(Key.ofSizeAndTime(task.change.newFileStat, task.path));
       task.change.newFileStat = null;
     }
     if (task.change != null) {
@@ -186,13 +177,11 @@ public final class RenameCandidates {
   }
 
   /**
-   * Records that the operation {@code sequence} saves the file {@code snapshot} at {@code path}.
+   * Records that the operation {@code sequence} saves the file with {@code stat} at {@code path}.
    */
-  void addCapturedTarget(String path, Snapshot snapshot, long sequence) {
-    CapturedTarget target = new CapturedTarget(path, snapshot, sequence);
-    capturedTargets.putLast(Key.of(snapshot.stat(), ""), target);
-    capturedTargets.putLast(Key.ofSizeAndTime(snapshot.stat(), ""), target);
-    while (capturedTargets.size() > 2 * MAX_CAPTURED_TARGET_COUNT) {
+  void addCapturedTarget(String path, FileStat stat, long sequence) {
+    capturedTargets.putLast(Key.of(stat, ""), new CapturedTarget(path, stat, sequence));
+    if (capturedTargets.size() > MAX_CAPTURED_TARGET_COUNT) {
       capturedTargets.pollFirstEntry();
     }
   }
@@ -201,7 +190,7 @@ public final class RenameCandidates {
   public void addQueuedTarget(NodeOperation save) {
     for (String path : index.listLocalPaths(save.getNode())) {
       LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
-      addCapturedTarget(path, row.snapshot(), save.sequence());
+      addCapturedTarget(path, row.snapshot().stat(), save.sequence());
     }
   }
 
@@ -215,46 +204,10 @@ public final class RenameCandidates {
             Stream.ofNullable(capturedTargets.get(Key.of(stat, "")))
                 .filter(target ->
                     !target.path().equals(entry.path())
-                        && !RenameSource.isReusedInode(stat, target.snapshot().stat())))
+                        && !RenameSource.isReusedInode(stat, target.stat())))
         .map(CapturedTarget::sequence)
         .distinct()
         .toList();
-  }
-
-  /**
-   * Returns the new files with the size and time of the deleted file of {@code entry}, unless their
-   * bytes differ. A restore or a remount gives a renamed file another inode.
-   */
-  Stream<PathTask> streamCopies(Entry entry) {
-    Snapshot deleted = findNonemptyFile(entry);
-    return deleted == null
-        ? Stream.empty()
-        : streamMatches(copies, Key.ofSizeAndTime(deleted.stat(), ""))
-            .filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
-            .filter(task ->
-                task.getChange().modifiedHash == null
-                    || task.getChange().modifiedHash.equals(deleted.hash()));
-  }
-
-  /** Returns the operation that has last saved such a file. */
-  Stream<Long> streamCapturedCopies(Entry entry) {
-    Snapshot deleted = findNonemptyFile(entry);
-    if (deleted == null) {
-      return Stream.empty();
-    }
-    CapturedTarget copy = capturedTargets.get(Key.ofSizeAndTime(deleted.stat(), ""));
-    return copy == null
-            || copy.path().equals(entry.path())
-            || !copy.snapshot().hasContentOf(deleted)
-        ? Stream.empty()
-        : Stream.of(copy.sequence());
-  }
-
-  private static @Nullable Snapshot findNonemptyFile(Entry entry) {
-    LocalFile row = entry.local();
-    return row != null && row.snapshot().isFile() && row.snapshot().stat().size() > 0
-        ? row.snapshot()
-        : null;
   }
 
   private Stream<FileStat> streamSourceStats(String path) {
@@ -290,7 +243,7 @@ public final class RenameCandidates {
     if (sources.isEmpty()) {
       return Stream.empty(); // An import asks three times per file.
     }
-    return streamMatches(sources, Key.of(stat, ""))
+    return streamMatches(sources, stat)
         .filter(source -> !source.path().equals(path))
         .sorted(Comparator.comparing(RenameSource::path, orderByLikelihood(path)));
   }
@@ -317,7 +270,7 @@ public final class RenameCandidates {
   List<PathTask> listTargets(String path, FileStat stat) {
     return stat.type() == FileStat.Type.DIRECTORY
         ? List.of()
-        : streamMatches(targets, Key.of(stat, ""))
+        : streamMatches(targets, stat)
             .filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
             .filter(task ->
                 !RenameSource.isReusedInode(
@@ -556,7 +509,8 @@ public final class RenameCandidates {
     return entry.local() == null ? null : entry.local().snapshot().stat();
   }
 
-  private static <T> Stream<T> streamMatches(NavigableMap<Key, T> candidates, Key first) {
+  private static <T> Stream<T> streamMatches(NavigableMap<Key, T> candidates, FileStat stat) {
+    Key first = Key.of(stat, "");
     Stream.Builder<T> matches = Stream.builder();
     int matchCount = 0;
     // A stream of the tail would first count its entries.

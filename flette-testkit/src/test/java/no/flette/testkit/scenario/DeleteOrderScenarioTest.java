@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,7 @@ class DeleteOrderScenarioTest extends BaseScenarioTest {
   /** A restore or a remount has given the renamed file another inode. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @ExpectedFailure(messagePart = "is visible")
   void deleteAwaitsANewNameWithItsSizeAndTime(boolean hasInvalidRules) throws IOException {
     String text = HexFormat.of().formatHex(createRandomBytes(100_000, 1));
     writeAndSync(alpha, "plan.txt", text);
