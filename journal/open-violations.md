@@ -40,6 +40,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md); an attempt was undone | `bundle_save_undoes_concurrent_changes.py`; `BundleSaveScenarioTest` |
+| Wrong | [A delete precedes a new name that has another inode](bugs/delete-precedes-new-inode.md) | `DeleteOrderScenarioTest#deleteAwaitsANewName*` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
 | Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
 | Wrong | [A file returns if its directory is deleted while a rename of that is being published](bugs/late-keep-undoes-delete.md) | `UndoneDeleteScenarioTest#deleteOfAPartlyPublishedRename*` |
@@ -304,8 +305,26 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 22288dac | 2,740,001 to 2,750,000 | 12 | 6 |
 | 0b4be7ca | 3,100,001 to 3,120,000 | 20 | 8 |
 | 09fd2354 | 3,200,001 to 3,204,000 | 5 | 3 |
+| 77487081 | 5,100,001 to 5,120,000 | 23 | 15 |
 
 Those of 09fd2354 are not traced: 3200456 (P6), 3200771 and 3203517 (P2), 3202687 and 3202968. **So the fixes since 0b4be7ca have not lowered the rate.**
+
+Each seed of 77487081, which has the product code of 09fd2354, failed again in a replay there. The classes are model-labelled, from the traces. Only the first three rows were followed into the code.
+
+| Seeds | Finding | State |
+|---|---|---|
+| 5100143 | A file with an interrupted install did not count as a survivor, so one delete looked like a reset. | Fixed: `EmptiedRootScenarioTest#fileWithAnInterrupted*` |
+| 5106120, 5117586, 5119417 (P2) | The user deletes most of a small folder, and the index is lost. The files [are downloaded again](bugs/start-over-empties-folder.md). | Open. The oracle has no exemption. |
+| 5111071, 5112018 | Without inode numbers, a stopped device's user deletes a directory's last file and adds another. That [counts as a re-creation](bugs/replacement-removes-renamed-version.md), so the directory is deleted and saved. | Open. The oracle has no exemption. |
+| 5109674 | A directory that a colleague has deleted is saved and deleted again, as in 62077. | Open |
+| 5108255, 5112090 (P2) | A directory with a conflict is renamed, and its name used again within 1 s. A version stays at the old name, as in 87809. | Open |
+| 5112398, 5113128, 5115740 (P2) | A version that one user deletes or overwrites is kept by another's concurrent choice. | Open; probably the oracle, as in 3101554 |
+| 5109586 (P2) | Without inode numbers, a rename over a file amid renames of both directories leaves that file as a conflict copy. | Open |
+| 5101621 | A touched file is published again as a save after a lost index, in a directory that was just created again. | Open |
+| 5115416 (P3) | A clone keeps a queued version in a resolution, while its original has published and edited that version. Only the edit remains. | Open |
+| 5116343 (P2) | After a power loss inside a save with a backup file, the previous version stays beside the new one. | Open |
+| 5114164 | A file is renamed and written, and the power fails. It is published as a new file, so a concurrent edit stays at the old name. | Open |
+| 5102745, 5105878, 5112931, 5113571, 5116369, 5118628 | | Open, not traced |
 
 0b4be7ca has the product code of 22288dac. The seeds of both were replayed on it:
 
@@ -316,7 +335,7 @@ Those of 09fd2354 are not traced: 3200456 (P6), 3200771 and 3203517 (P2), 320268
 | 3108508 | [A postponed rename was never examined.](bugs/postponed-rename-is-never-examined.md) | Fixed |
 | 2741226, 2749405, 2749729, 2747468, 3105839, 3106774, 3110148 | [Two faults outlasted their end.](bugs/simulator-faults-outlast-their-end.md) | Fixed in the simulator |
 | 2742188, 2745842, 2749502, 3108303, 3110689, 3110814, 3112717 (P2) | The user deletes most of a small folder, and the index is lost or damaged. The files [are downloaded again](bugs/start-over-empties-folder.md). | Open. The oracle has no exemption. |
-| 2740048, 2747620, 3103052, 3107428 | A delete precedes its new name, because no inode relates them: the file was saved just before its rename, or was restored. | [Fixed](bugs/delete-precedes-new-inode.md) if the size and time are equal, as in 2747620. The others are open. |
+| 2740048, 2747620, 3103052, 3107428 | A delete precedes its new name, because no inode relates them: the file was saved just before its rename, or was restored. | Open; [an attempt failed](bugs/delete-precedes-new-inode.md). |
 | 3103481 | Under invalid rules, a move into the successor of a renamed directory is published as a new file. | Open |
 | 2741824, 3107056, 3112143 | A rename is published as a new file: in a rebuild, across a power loss, or amid two renames of its directory. | Open; the causes are not traced |
 | 3103283 | A published save that stayed in `.flette` as a displaced file is published again after a lost index. Its segment was probably collected. | Open |
