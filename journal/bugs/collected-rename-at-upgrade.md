@@ -16,6 +16,7 @@
 | The same, after the content is collected | The files are kept, since the deleter merges the rename first and publishes them again. |
 | The deleter stays cut off until the content is collected | It writes no checkpoint, so nothing is collected. |
 
+The fix first also withheld a file whose rename the checkpoint still had, and whose delete wins; `retention` showed that.
 The race itself was never reproduced. The test has the other history with the same checkpoint: a delete that follows the rename.
 
 **Cost.** After that ordinary history the file is withheld too, and waits fail until its user decides. Derived from the code: one pass over the stored KEEPs at such a merge.

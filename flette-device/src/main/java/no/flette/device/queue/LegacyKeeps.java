@@ -174,10 +174,16 @@ public final class LegacyKeeps {
       Version version = row == null || !row.isPublished() || row.isRemoved() ? null : row.version();
       if (version != null
           && version.dot().equals(dot)
-          && !index.getState(version.node()).hasEnabledRecord()) {
+          && !index.getState(version.node()).hasEnabledRecord()
+          && !hasLocation(version.node())) {
         queue.withholdFile(path);
       }
     }
+  }
+
+  private boolean hasLocation(FileId node) {
+    return index.getHomeState(node.homePath()).live().stream()
+        .anyMatch(record -> record.change() instanceof Change.Location);
   }
 
   /** Adds the KEEPs of deleted versions to {@code result}, and drops those without a location. */
@@ -189,8 +195,7 @@ public final class LegacyKeeps {
           List<Change.Keep> page = tables.listKeeps(cursor.get(), PAGE_ROW_COUNT);
           for (Change.Keep keep : page) {
             cursor.set(keep.version().dot());
-            if (index.getHomeState(keep.version().node().homePath()).live().stream()
-                .noneMatch(record -> record.change() instanceof Change.Location)) {
+            if (!hasLocation(keep.version().node())) {
               tables.removeKeep(keep.version().dot());
             } else if (findLostRename(keep).findAny().isPresent()) {
               result.add(keep);
