@@ -584,15 +584,20 @@ public final class FolderHistory implements HistoryApi {
                   page.outsidePathsByFile().forEach(guard::keepFile);
                   return page;
                 });
+    if (lifetimes == null || guard.removesNewPaths()) {
+      return new PagedRestore(run, time, readPage, versionsByPath -> versionsByPath)
+          .restoreTree(path);
+    }
+    ReplacedFiles replacedFiles = new ReplacedFiles(tree, lifetimes, run, path);
     return new PagedRestore(
             run,
             time,
             readPage,
             versionsByPath ->
-                lifetimes == null || guard.removesNewPaths()
-                    ? versionsByPath
-                    : movedFiles.mapRestorePaths(versionsByPath, path, lifetimes, run))
-        .restoreTree(path);
+                replacedFiles.deferPaths(
+                    movedFiles.mapRestorePaths(versionsByPath, path, lifetimes, run)))
+        .restoreTree(path)
+        .thenCompose(_ -> replacedFiles.restoreDeferredPaths());
   }
 
   private History describeHistory(

@@ -128,6 +128,8 @@ final class RestoreGuard {
     // A rename that changes the extension ends the node, so only the content leads to its file.
     boolean hasRestrictedSuccessor =
         (restrictedPaths.contains(path)
+                || (lifetimes != null
+                    && lifetimes.hasLostRestrictedAncestor(node, path, this::isOpenDirectory))
                 || (tree.findPath(node) == null
                     && snapshot.hasRestrictedSuccessor(version, restoredMillis)))
             && tree.listVersions(path).stream().noneMatch(version::hasContentOf);
@@ -137,6 +139,12 @@ final class RestoreGuard {
                 && (tree.isOwnerOnly(node) || (lifetimes != null && lifetimes.isOwnerOnly(node))));
 
     return isOwnerOnly ? restrictVersion(version) : version;
+  }
+
+  private boolean isOpenDirectory(String path) {
+    Entry entry = context.index().getEntry(path);
+    return entry.showsDirectory()
+        && !entry.view().selectDirectories().getPermissions().isOwnerOnly();
   }
 
   static Version restrictVersion(Version version) {

@@ -84,6 +84,7 @@ final class RestoreRun implements HistoryApi.Restore {
 
   private final @Nullable MovedFileGuard movedFiles;
   private boolean defersWrites = true;
+  private Consumer<Version> writeListener = _ -> {};
 
   /** Set once a download has used all its retries, so that a large restore waits only once. */
   private boolean hasUnavailableContent;
@@ -128,6 +129,11 @@ final class RestoreRun implements HistoryApi.Restore {
   /** For a restore whose status is neither kept by a daemon nor sent as a response. */
   void listAllSkippedPaths() {
     maxSkippedPathCount = Integer.MAX_VALUE;
+  }
+
+  /** {@code listener} receives each version whose path is restored or unchanged. */
+  void setWriteListener(Consumer<Version> listener) {
+    writeListener = listener;
   }
 
   boolean isMissingOnly() {
@@ -409,6 +415,9 @@ final class RestoreRun implements HistoryApi.Restore {
   private void finishPath(String path, List<Version> versions, boolean isWritten) {
     if (movedFiles != null) {
       movedFiles.finishPath(path, versions, isWritten);
+    }
+    if (isWritten) {
+      versions.forEach(writeListener);
     }
     runningCount--;
     scheduleSlice();

@@ -1,5 +1,6 @@
 package no.flette.grid.history;
 
+import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -174,9 +175,9 @@ public final class FileLifetimes {
    * file has its last name, in the directory that held it, wherever that is now.
    */
   public String findCurrentPath(Version version, String formerPath) {
-    Move replacement = findReplacingMove(version.node());
-    if (replacement != null) {
-      return findSourcePath(replacement);
+    String sourcePath = findPathBeforeReplacement(version.node());
+    if (sourcePath != null) {
+      return sourcePath;
     }
     return hasReturned(version, formerPath)
         ? formerPath
@@ -194,6 +195,37 @@ public final class FileLifetimes {
    */
   public boolean hasReplacedFile(FileId id) {
     return findReplacingMove(id) != null;
+  }
+
+  /** Returns where a restore puts the file {@code id}, if it {@link #hasReplacedFile}. */
+  public @Nullable String findPathBeforeReplacement(FileId id) {
+    Move move = findReplacingMove(id);
+    return move == null ? null : findSourcePath(move);
+  }
+
+  /** Returns whether the file {@code id} did not exist at the restored time. */
+  public boolean isCreatedLater(FileId id) {
+    return creationsByFile.containsKey(id);
+  }
+
+  /**
+   * Returns whether the deleted file {@code id} was in an owner-only directory that is deleted too,
+   * and whose path above {@code path} satisfies {@code isOpenDirectory}.
+   */
+  public boolean hasLostRestrictedAncestor(
+      FileId id, String path, Predicate<String> isOpenDirectory) {
+    Delete delete = tree.findPath(id) == null ? deletesByFile.get(id) : null;
+    String directory = PathKeys.getParent(path);
+    for (Chain chain = delete == null ? null : delete.chain().parent();
+        chain != null && !directory.isEmpty();
+        chain = chain.parent(), directory = PathKeys.getParent(directory)) {
+      if (chain.link().modes().getPermissions().isOwnerOnly()
+          && tree.findPath(chain.getNode()) == null
+          && isOpenDirectory.test(directory)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable Move findReplacingMove(FileId id) {

@@ -61,6 +61,53 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', write Next/plan later", "Current, write other later"})
+  void keepsAReplacingFileWhoseFormerNameIsNotRestored(String root, String command)
+      throws IOException {
+    writeFiles(alpha, Map.of("Current/plan", "issued", "Next/plan", "draft"));
+    HistoryApi.Time time = markTime();
+    runCommands("rm Current && mv Next Current; " + command);
+
+    assertThat(restorePath(alpha, root, time).skipped())
+        .extracting(HistoryApi.SkippedPath::path)
+        .contains("Current/plan");
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder("draft", "later");
+  }
+
+  @Test
+  void overwritesAReplacingFileThatIsNewerThanTheTime() throws IOException {
+    alpha.writeText("Current/plan", "issued");
+    HistoryApi.Time time = markTime();
+    runCommands("write Next/plan draft; rm Current && mv Next Current");
+
+    assertThat(restorePath(alpha, "Current", time).skipped()).isEmpty();
+
+    assertEverywhere(Map.of("Current/plan", "issued"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rm Current && mv Next Current, '', Current/fees",
+    "rm Current && mv Next Current, '', Current/salaries",
+    "rm Current; mv Next Current, Current/salaries, Current/salaries"
+  })
+  void fileOfAReplacedOwnerOnlyDirectoryReturnsOwnerOnly(String commands, String root, String path)
+      throws IOException {
+    writeFiles(alpha, Map.of("Current/fees", "f", "Current/salaries", "s", "Next/fees", "open"));
+    runCommands("restrict Current");
+    HistoryApi.Time time = markTime();
+    runCommands(commands);
+
+    assertThat(restorePath(alpha, root, time).skipped()).isEmpty();
+
+    cluster.awaitSynced();
+    assertThat(beta.listEntries())
+        .hasEntrySatisfying(path, stat -> assertThat(stat.permissions().isOwnerOnly()).isTrue());
+  }
+
   @Test
   void secondRestoreReplacesTheFileThatGotItsFormerDirectoryBack() throws IOException {
     alpha.writeText("site/draft/plan.dwg", "v1");
