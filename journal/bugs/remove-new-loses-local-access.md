@@ -23,7 +23,6 @@ For a milestone, the history of its time supplies the moved node. If that has ex
 
 **Rejected.** Renaming the nodes back, as the undo does. The dry run and all guards of a restore read present paths. An open file or an occupied name would still need this fix.
 
-**Cost.** Exchanged entries both get the restrictions of both, and are owner-only locally if those differ. A directory can have several nodes.
-Its pin also follows if the renamed directory stays, because it is outside the restored path. Derived from the code.
+**Cost.** Exchanged entries both get the restrictions of both, and are owner-only locally if those differ. A directory can have several nodes. Derived from the code.
 
 **Test.** `RestoredSourceScenarioTest#restrictionFollows`; `remove_new_loses_local_access.py` and `remove_new_loses_directory_access.py` on real permissions.

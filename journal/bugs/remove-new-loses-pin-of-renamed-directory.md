@@ -8,7 +8,12 @@
 
 **Fix.** The restored directory [names the renamed one as its source](remove-new-loses-local-access.md), which has the cost. A pin follows a directory's first source.
 
-**Open.** A selection follows only moves. A file's pin follows a source only once its own node is gone, which an exchange does not cause.
-Both need the restore to rename nodes back.
+**Regression,** found by an independent tester (a model) with `restore_takes_pin_of_remaining_directory.py`. The pin also left a directory that stayed, outside the restored path,
+and no `flette pin` brought it back. It now stays while its own node is neither deleted nor replaced (`#directoryThatStays*`).
 
-**Test.** `RestoredSourceScenarioTest#pinFollows`, and the script. `#selectionFollows` and `#pinFollowsAnExchangedFile` are expected to fail.
+**Failed attempt.** An owner-only node has no sources, so such a directory got a second node with them. The delete of an owner-only source clears those, before the pin may follow.
+
+**Open.** The pin of an owner-only directory stays behind. A selection follows only moves. A file's pin follows a source only once its own node is gone, which an exchange does not cause.
+All need the restore to rename nodes back.
+
+**Test.** `RestoredSourceScenarioTest#pinFollows`, and the script. `#selectionFollows` and `#pinFollowsAn*` are expected to fail.

@@ -249,14 +249,10 @@ public final class Commands {
    * Publishes a directory that is made from {@code sources}, to be installed like a colleague's. So
    * it gets their local rights and pins on every device. An existing directory gains that node.
    */
-  void deriveDirectory(String path, List<FileId> sources, boolean isOwnerOnly, Lane lane) {
+  void deriveDirectory(String path, List<FileId> sources, Lane lane) {
     RowCapture action =
         captures.beginAction(context.environment().clock().getWallMillis(), _ -> false);
     action.getTree().overrideView(path, PathView.EMPTY);
-    if (isOwnerOnly) {
-      // An owner-only node has no sources.
-      action.getCapture().createDirectory(path, Permissions.of(Permissions.OWNER_ONLY), List.of());
-    }
     action.getCapture().createDirectory(path, Permissions.DEFAULT, sources);
     captures.commitAction(action, lane, context.getGeneration());
     table.requestInstall(path, lane, context.getGeneration());

@@ -157,7 +157,9 @@ public final class Restorations {
       String path, @Nullable Version version, List<FileId> movedNodes, Lane lane)
       throws IOException {
     Entry entry = getPresentEntry(path);
+    // An owner-only node has no sources, and no local rights are stricter.
     if (isDryRun
+        || (version != null && version.item().permissions().isOwnerOnly())
         || isFetchable(entry)
         || (entry.local() != null && !entry.isLocalDirectory())
         || context.filter().classifyPath(path, true) != PathFilter.Verdict.SYNCED
@@ -171,16 +173,11 @@ public final class Restorations {
     }
     requireValidName(path);
     boolean isNew = entry.local() == null;
-    boolean needsChmod =
-        version != null
-            && version.item().permissions().isOwnerOnly()
-            && (entry.local() == null
-                || !entry.local().snapshot().stat().permissions().isOwnerOnly());
-    commands.deriveDirectory(path, movedNodes, needsChmod, lane);
+    commands.deriveDirectory(path, movedNodes, lane);
     return INSTALL_POLL_POLICY
         .runOperation(
             context.getScheduler(), () -> checkInstalled(path), BusyException.class::isInstance)
-        .thenApply(_ -> isNew || needsChmod);
+        .thenApply(_ -> isNew);
   }
 
   /** Fails unless the working copy has applied every node of the directory {@code path}. */

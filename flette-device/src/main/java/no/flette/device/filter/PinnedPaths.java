@@ -149,6 +149,9 @@ public final class PinnedPaths {
   /** Returns the paths of the pin's nodes or, after a rename, of those that were made from them. */
   private List<String> listShownPaths(Pin pin) {
     String shownPath = findShownPath(pin.nodes());
+    if (shownPath != null && staysInPlace(pin, shownPath)) {
+      return List.of(shownPath);
+    }
     List<String> successorPaths =
         pin.nodes().stream()
             .flatMap(node -> index.listDependents(node).stream())
@@ -160,6 +163,16 @@ public final class PinnedPaths {
             .distinct()
             .toList();
     return successorPaths.isEmpty() && shownPath != null ? List.of(shownPath) : successorPaths;
+  }
+
+  /** A restore can make a directory from one that is neither deleted nor replaced. */
+  private boolean staysInPlace(Pin pin, String shownPath) {
+    List<NodeView> directories = index.getEntry(shownPath).view().listDirectories();
+    return directories.stream()
+            .anyMatch(node -> pin.nodes().contains(node.getId()) && !node.isDerived())
+        && directories.stream()
+            .allMatch(
+                node -> pin.nodes().contains(node.getId()) || node.link().sources().isEmpty());
   }
 
   private @Nullable String findShownPath(List<FileId> nodes) {

@@ -55,6 +55,9 @@ final class RestoreGuard {
   /** The deleted directories above a milestone's root whose permissions are unknown. */
   private final Set<String> unknownAncestors = new HashSet<>();
 
+  /** The owner-only directories whose paths open ones have taken. They precede their entries. */
+  private final Set<String> replacedPrivatePaths = new HashSet<>();
+
   private final FileLifetimes ancestors;
   private @Nullable FileLifetimes lifetimes;
   private long restoredMillis = Long.MIN_VALUE;
@@ -125,9 +128,19 @@ final class RestoreGuard {
   /** Only a chmod lifts a restriction, also that of an entry which has moved or is deleted. */
   Version applyRestriction(String path, Version version) {
     FileId node = version.node();
+    if (version.item() instanceof Item.Directory directory
+        && directory.permissions().isOwnerOnly()
+        && movedFiles == null
+        && !ignoresIdentities
+        && tree.findPath(node) == null
+        && isOpenDirectory(path)) {
+      replacedPrivatePaths.add(path);
+    }
     // A rename that changes the extension ends the node, so only the content leads to its file.
     boolean hasRestrictedSuccessor =
         (restrictedPaths.contains(path)
+                || PathKeys.findAncestor(PathKeys.getParent(path), replacedPrivatePaths::contains)
+                    != null
                 || (lifetimes != null
                     && lifetimes.hasLostRestrictedAncestor(node, path, this::isOpenDirectory))
                 || (tree.findPath(node) == null

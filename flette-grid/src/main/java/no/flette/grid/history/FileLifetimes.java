@@ -1,6 +1,5 @@
 package no.flette.grid.history;
 
-import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;

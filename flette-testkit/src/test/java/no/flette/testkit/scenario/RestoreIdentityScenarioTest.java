@@ -15,6 +15,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -105,7 +106,16 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
 
     cluster.awaitSynced();
     assertThat(beta.listEntries())
-        .hasEntrySatisfying(path, stat -> assertThat(stat.permissions().isOwnerOnly()).isTrue());
+        .hasEntrySatisfying(
+            path,
+            stat -> assertThat(stat.permissions().isOwnerOnly()).as("owner-only flag").isTrue());
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "owner-only flag")
+  void singleFileOfAQuicklyReplacedOwnerOnlyDirectoryReturnsOwnerOnly() throws IOException {
+    fileOfAReplacedOwnerOnlyDirectoryReturnsOwnerOnly(
+        "rm Current && mv Next Current", "Current/salaries", "Current/salaries");
   }
 
   @Test

@@ -75,7 +75,6 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
   @CsvSource({
     "mv A Z,                    A",
     "mv A Z,                    A/S",
-    "restrict A; mv A Z,        A",
     "mv A Z; write A/n.dwg new, A",
     "mv A T; mv B A; mv T B,    A",
     "mv A/a.dwg A/z.dwg,        A/a.dwg"
@@ -131,9 +130,31 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   @Test
+  void directoryThatStaysOutsideTheRootKeepsItsPin() throws IOException {
+    beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, 0L)));
+    beta.restartProcess();
+    HistoryApi.Source time = markFormerTree();
+    runCommands("mv A/S B/S");
+    OnDemandFiles files = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
+    beta.awaitResult(() -> files.pinPath("B/S"));
+
+    restorePath(alpha, "A", time);
+
+    runCommands("write B/S/n.dwg new");
+    assertThat(files.listPins()).containsExactly("B/S");
+    assertThat(beta.readAllTexts()).containsKey("B/S/n.dwg");
+  }
+
+  @Test
   @ExpectedFailure(messagePart = "pins")
   void pinFollowsAnExchangedFile() throws IOException {
     pinFollows("mv A/a.dwg t.dwg; mv B/a.dwg A/a.dwg; mv t.dwg B/a.dwg", "A/a.dwg");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "pins")
+  void pinFollowsAnOwnerOnlyDirectory() throws IOException {
+    pinFollows("restrict A; mv A Z", "A");
   }
 
   @Test
