@@ -13,12 +13,13 @@ Testers found dozens of wrong undos and restores on 045537e3, most in combinatio
 | The same, outputs | The same | The outputs of the grid and of a backup, to a time and from a milestone, equal the recorded tree. |
 | The same, undo | The same | No text of others is lost. Without a skip, a single writer is reverted. |
 
-Trees are compared by exact paths on the restoring device, and with the colleague's apart from the names within a conflict. Three exemptions remain:
+Trees are compared by exact paths on the restoring device, and with the colleague's apart from the names within a conflict. Four exemptions remain:
 
 | Exemption | Why |
 |---|---|
 | A restore's dry run is not compared if a colleague saves during the run. | The save must be skipped, and with it each moved file and directory that depends on its path. The tree is still checked. |
 | A text need not survive an undo if the colleague removed it while the undone device moved it, and the undo lists a path as `kept`. | Without that move the delete stands, as the manual says. |
+| The version of a recorded conflict that had the plain name before a restore may keep it. The other must be in a copy. | The manual gives the name to either. Seed 7180 needs it. |
 | In an output, any version of a conflict may have the plain name. The number of copies is checked. | It depends on the device, and on the order of the pages. |
 
 Two thirds of `RestoreModelTest`'s seeds read the history in pages of 1 to 4 paths.

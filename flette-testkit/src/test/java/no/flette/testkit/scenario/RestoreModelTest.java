@@ -28,6 +28,7 @@ import no.flette.platform.fs.FileSystem;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedDevice;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -66,6 +67,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   @ParameterizedTest
   @MethodSource("no.flette.testkit.scenario.UndoModelTest#listSeeds")
+  @ValueSource(longs = 7180) // The recorded conflict copy's version has the plain name now.
   void restoreGivesTheRecordedTreeOrNamesEachDifference(long seed) throws IOException {
     writeFirstTree(seed);
 
@@ -75,7 +77,8 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     Map<String, FileStat> recordedEntries = alpha.listEntries();
     commands.add("MARK");
     runActions(14, true);
-    Set<String> survivors = new TreeSet<>(alpha.readAllTexts().values());
+    Map<String, String> before = alpha.readAllTexts();
+    Set<String> survivors = new TreeSet<>(before.values());
     survivors.retainAll(recorded.values());
     if (random.nextInt(3) == 0) {
       commands.add("alpha opens a.dwg");
@@ -124,7 +127,8 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
       boolean isRestored =
           former != null
               && present != null
-              && Objects.equals(recorded.get(path), actual.get(path))
+              && (Objects.equals(recorded.get(path), actual.get(path))
+                  || hasKeptItsName(recorded, path, actual, before))
               && (present.permissions().isOwnerOnly() || !former.permissions().isOwnerOnly());
       boolean isNamed = skipped.contains(path) || (!skipped.isEmpty() && CopyNames.hasMarker(path));
       boolean isConcurrent =
@@ -281,6 +285,29 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
         alpha,
         Map.of("a.dwg", "a", "b.dwg", "b", "D/a.dwg", "da", "D/b.dwg", "db", "E/a.dwg", "ea"));
     runActions(6, true);
+  }
+
+  /**
+   * Returns whether {@code path} had the text of one of its recorded conflict copies {@code before}
+   * the restore and still has it, while its own recorded text is in a copy.
+   */
+  private boolean hasKeptItsName(
+      Map<String, String> recorded,
+      String path,
+      Map<String, String> actual,
+      Map<String, String> before) {
+    return Objects.equals(before.get(path), actual.get(path))
+        && hasCopy(recorded, path, actual.get(path))
+        && (hasCopy(actual, path, recorded.get(path))
+            || overwrittenTexts.contains(recorded.getOrDefault(path, "directory")));
+  }
+
+  private static boolean hasCopy(Map<String, String> texts, String path, @Nullable String text) {
+    return texts.entrySet().stream()
+        .anyMatch(entry ->
+            CopyNames.hasMarker(entry.getKey())
+                && CopyNames.removeMarker(entry.getKey()).equals(path)
+                && entry.getValue().equals(text));
   }
 
   private static List<String> listSkippedPaths(RestoreStatus status) {
