@@ -37,7 +37,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15 | `BundleSaveScenarioTest#fileWhoseConflictCopy*` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
 | Loss | The rest of A23: [a stop during the catch-up after a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
-| Leak | [A single file of a quickly replaced owner-only directory returns readable](bugs/restore-skips-replaced-directory.md) | `RestoreIdentityScenarioTest#singleFileOfAQuickly*` |
+| Leak | [A single file of a quickly replaced owner-only directory returns readable](bugs/restore-exposes-files-of-replaced-directory.md) | `RestoreIdentityScenarioTest#singleFileOfAQuickly*` |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md); an attempt was undone | `bundle_save_undoes_concurrent_changes.py`; `BundleSaveScenarioTest` |

@@ -8,8 +8,7 @@
 
 **Fix.** The restored directory [names the renamed one as its source](remove-new-loses-local-access.md), which has the cost. A pin follows a directory's first source.
 
-**Regression,** found by an independent tester (a model) with `restore_takes_pin_of_remaining_directory.py`. The pin also left a directory that stayed, outside the restored path,
-and no `flette pin` brought it back. It now stays while its own node is neither deleted nor replaced (`#directoryThatStays*`).
+**Regression.** The pin also [left a directory that stayed](restore-takes-pin-of-remaining-directory.md).
 
 **Failed attempt.** An owner-only node has no sources, so such a directory got a second node with them. The delete of an owner-only source clears those, before the pin may follow.
 

@@ -6,4 +6,8 @@
 
 **Cause.** Not traced. The directory that has the name now is not restricted, although the restored one was.
 
-**Fix.** Open.
+**Fix.** The files of a deleted owner-only directory return as owner-only if an open directory has its path (`RestoreIdentityScenarioTest#fileOfAReplacedOwnerOnly*`).
+
+**Open.** If the replacement took under 1 s, the deletes do not record the directory's restriction. A restore of a single file in it, or of a mass delete, then still misses it (`#singleFileOfAQuickly*`).
+
+**Cost.** Those files stay owner-only until a user opens them. Derived from the code.

@@ -7,4 +7,6 @@ The moved version existed at the restored time and at the request, and is then i
 
 **Cause.** By reading: since 5e33b6a2 the moved file is the successor of the replaced one. Without `--remove-new` no `MovedFileGuard` makes its replacement wait for its former name.
 
-**Fix.** Open.
+**Fix.** `ReplacedFiles` writes such a path last, and only if the moved file has its former name again (`RestoreIdentityScenarioTest#keepsAReplacingFile*`).
+
+**Cost.** A restore of only the replaced directory skips such a file, as 77487081 did. Derived from the code.

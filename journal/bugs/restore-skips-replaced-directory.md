@@ -9,11 +9,7 @@
 **Fix.** `FileLifetimes` treats a move that shares its action with a delete at its target like every other rename over a file. The moved file counts as deleted at
 its source, and as the successor of the replaced one. A delete and a later rename are still two actions, and are skipped as before.
 
-**Regressions,** found by an independent tester (a model).
-- `restore_overwrites_file_of_replacing_directory.py`: the moved file was overwritten although its former name was skipped. `ReplacedFiles` now writes that path last, and only after the former name (`#keepsAReplacingFile*`).
-- `restore_exposes_files_of_replaced_directory.py`: the files of an owner-only directory returned into the open one that had replaced it. They are now owner-only (`#fileOfAReplacedOwnerOnly*`).
-
-**Open.** If the replacement took under 1 s, the deletes do not record the directory's restriction. A restore of a single file in it, or of a mass delete, then still misses it.
+**Regressions.** It [overwrote a moved file](restore-overwrites-file-of-replacing-directory.md) and [exposed private ones](restore-exposes-files-of-replaced-directory.md).
 
 **Cost.** A restore keeps each later move of a file, and each delete's action, in memory. Derived from the code.
 
