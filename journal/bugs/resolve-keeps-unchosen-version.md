@@ -12,3 +12,6 @@ The command succeeded, but kept one of the colleagues' versions, and removed the
 **Cost.** One `stat`.
 
 **Test.** `ExcludedConflictScenarioTest#refusesToKeepALocalFile*`; `resolve_keeps_other_bytes_than_its_file.py`.
+
+**Open.** An independent tester (a model) showed that the `stat` misses a local file whose name is in decomposed Unicode, because a path without a row has no disk name.
+The command then still removes one colleague's version, and keeps the other: `resolve_keeps_other_bytes_than_its_file.py decomposed`.
