@@ -7,6 +7,6 @@ and `status` does not name it. Deleting `Copy` too did not release it within 20 
 
 **Cause.** `CaptureSteps` makes a delete depend on the last save with its size, time and bytes (`streamCapturedCopies`), however long ago that was captured. Full servers refuse the save.
 
-**Fix.** Open.
+**Fix.** That change is undone, so [its bug](delete-precedes-new-inode.md) is open again.
 
 **Test.** `full_grid_blocks_delete_beside_copy.py`.
