@@ -7,6 +7,9 @@
 
 **Cause.** Since [the merge takes only servers from its file](merge-sends-unchecked-change.md), `AdminSession.fetchFromServersOf` keeps nothing unless one answers at its listed address.
 
-**Fix.** Open.
+**Fix.** If no server answers and the file names unknown ones, its statements become this home's offline changes. `set-address --offline` then knows the servers. Once they answer,
+the statements that they have are settled, and any other is checked like every offline change.
+
+**Cost.** The move needs `--offline` and a second merge, which the error says.
 
 **Test.** `merge_cannot_reach_moved_servers.py`.

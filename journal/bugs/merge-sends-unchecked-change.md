@@ -10,6 +10,6 @@
 
 **Option.** Reading the second file beside it. The manual tells the user to copy `membership` alone.
 
-**Cost.** From the code: one of the file's servers must answer at its listed address. Otherwise the command fails and keeps nothing.
+**Cost.** From the code: one of the file's servers must answer at its listed address. Otherwise the command fails, and [keeps only what a change of address needs](merge-cannot-reach-moved-servers.md).
 
 **Tests.** `AdminCommandTest#mergeAdoptsNoOfflineChange*`; `regressions/load/merge_sends_unchecked_change.py`.

@@ -182,14 +182,23 @@ public final class AdminSession implements Closeable {
   }
 
   /**
-   * Fetches the statements of the servers that {@code other} names. Its own statements are not
-   * added, because they may be another home's offline changes.
+   * Fetches the statements of the servers that {@code other} names. Its own statements may be
+   * another home's offline changes, so they are kept only as such, and only if its servers are
+   * unknown here and unreachable.
    */
   public void fetchFromServersOf(Membership other) throws IOException {
-    Membership merged = getPublishedMembership().mergeStatements(other.listStatements());
+    Membership merged = membership.mergeStatements(other.listStatements());
     MembershipExchange.Result result = connection.exchangeWithServers(merged.listServers());
     if (result.reachedServers().isEmpty()) {
-      throw new IOException(GridConnection.describeFailure(result));
+      if (!merged.listServers().stream()
+          .allMatch(server -> membership.wasEnrolled(server.fingerprint()))) {
+        addOfflineStatements(merged, membership);
+        saveMembership();
+      }
+      throw new IOException(
+          GridConnection.describeFailure(result)
+              + "; if the servers have moved, run 'flette admin set-address --offline' for each,"
+              + " and repeat this command");
     }
     lastExchange = connection.exchangeStatements(lastExchange.failures());
     publishOfflineChanges();
