@@ -7,11 +7,8 @@ The command succeeded, but kept one of the colleagues' versions, and removed the
 
 **Cause.** Without a row, `--keep` names the file that a version would have. Only the index was asked whether the device has such a file.
 
-**Fix.** The command is refused if the disk has an entry at that name.
+**Fix.** The command is refused if the disk has an entry at that name, in any Unicode spelling. The first fix had only a `stat`, and a second tester showed that it missed a decomposed name.
 
-**Cost.** One `stat`.
+**Cost.** One `stat`, and a listing of each ancestor on the disk. Not measured.
 
-**Test.** `ExcludedConflictScenarioTest#refusesToKeepALocalFile*`; `resolve_keeps_other_bytes_than_its_file.py`.
-
-**Open.** An independent tester (a model) showed that the `stat` misses a local file whose name is in decomposed Unicode, because a path without a row has no disk name.
-The command then still removes one colleague's version, and keeps the other: `resolve_keeps_other_bytes_than_its_file.py decomposed`.
+**Test.** `ExcludedConflictScenarioTest#refusesToKeepALocalFile*`; `resolve_keeps_other_bytes_than_its_file.py`, also with `decomposed`.

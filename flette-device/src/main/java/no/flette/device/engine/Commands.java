@@ -39,6 +39,7 @@ import no.flette.device.work.ScanQueue;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
+import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -326,6 +327,25 @@ public final class Commands {
   }
 
   /**
+   * Blocking. Returns whether {@code diskDirectory} has the normalized {@code relativePath} in any
+   * spelling. The index knows the spelling only of a path with a row.
+   */
+  private boolean hasDiskEntry(String diskDirectory, String relativePath) throws IOException {
+    String[] names = relativePath.split("/", 2);
+    for (DirectoryEntry entry : context.getFileSystem().listDirectory(diskDirectory)) {
+      FileStat stat = entry.stat();
+      if (PathKeys.normalizePath(entry.name()).equals(names[0])
+          && (names.length == 1
+              || stat == null
+              || (stat.type() == FileStat.Type.DIRECTORY
+                  && hasDiskEntry(PathKeys.joinPath(diskDirectory, entry.name()), names[1])))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Blocking. {@code keepPath} is the name that the version would have if the device synced the
    * path.
    */
@@ -338,7 +358,8 @@ public final class Commands {
           path
               + " is not synced on this device, and has not been compared with the grid;"
               + " sync it, or resolve the conflict on another device");
-    } else if (context.getFileSystem().statPath(context.index().getDiskPath(keepPath)) != null) {
+    } else if (context.getFileSystem().statPath(context.index().getDiskPath(keepPath)) != null
+        || hasDiskEntry("", keepPath)) {
       throw new IOException(
           keepPath
               + " on this device is no published version; close it or remove its ignore rule,"
