@@ -34,6 +34,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Harm | Bug | Expected failure |
 |---|---|---|
 | Loss | [On macOS and Windows, a first save replaces a file that was renamed there](bugs/new-file-under-lock-hides-conflict.md) | `DeletedUnreadVersionScenarioTest#firstSaveWithoutReadEvents*` |
+| Loss | [On macOS and Windows, a moved stale save between a crash and a power loss](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#movedDocumentWithoutReadEvents*` |
 | Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15 | `BundleSaveScenarioTest#fileWhoseConflictCopy*` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
 | Loss | The rest of A23: [a stop during the catch-up after a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |

@@ -266,6 +266,18 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void documentThatWasMovedDuringAStopIsProtectedAcrossAReboot() throws IOException {
+    assertBothVersionsAfter("stop delete save:other/a.psd reboot start wait");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "versions after the stale save")
+  void movedDocumentWithoutReadEventsIsProtectedAcrossAReboot() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
+    assertBothVersionsAfter("stop delete save:other/a.psd reboot start wait");
+  }
+
+  @Test
   void documentThatWasMovedDuringAStopIsProtected() throws IOException {
     assertBothVersionsAfter("stop delete save:other/a.psd start wait");
   }
