@@ -33,7 +33,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 
 | Harm | Bug | Expected failure |
 |---|---|---|
-| Loss | [On macOS and Windows, a first save replaces a file that was renamed there](bugs/new-file-under-lock-hides-conflict.md) | `DeletedUnreadVersionScenarioTest#firstSaveWithoutReadEvents*` |
+| Loss | [On macOS and Windows, a first save replaces a file that was renamed there](bugs/renamed-file-under-lock-hides-conflict.md) | `DeletedUnreadVersionScenarioTest#firstSaveWithoutReadEvents*` |
 | Loss | [On macOS and Windows, a moved stale save between a crash and a power loss](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#movedDocumentWithoutReadEvents*` |
 | Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15 | `BundleSaveScenarioTest#fileWhoseConflictCopy*` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
@@ -52,6 +52,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | V5: [a directory has its earlier name during a join](bugs/join-shows-earlier-directory-name.md) | `CatchUpScenarioTest#newDeviceNeverShows*` |
 | Wrong | [The save of a loaded lockless document misses a colleague's rename](bugs/lockless-save-misses-remote-rename.md) | `lockless_save_misses_remote_rename.py` |
 | Wrong | [A lockless save conflicts with the version that it was made from](bugs/lockless-save-keeps-loaded-version.md) | `lockless_save_keeps_loaded_version.py` |
+| Wrong, caused | [A copy of a claimed file that is renamed in a new directory stays read-only](bugs/touched-copy-of-claimed-file-stays-read-only.md) | `touched_copy_of_claimed_file_stays_read_only.py` |
 | Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
 | Wrong | [A user's `chmod` of a copy that has the original's time is missed](bugs/claim-lifts-read-only-of-new-file.md) | `claim_lifts_chmod_of_copy.py --kept-time` |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |

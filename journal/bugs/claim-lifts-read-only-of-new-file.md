@@ -15,10 +15,8 @@ instead, which [left ordinary copies read-only](copy-of-claimed-file-stays-read-
 Timestamps missed a `chmod` within the clock tick of the write, and one that a change of the directory followed. On Linux the watcher now reports new attributes after a file's close.
 For a file without any event, as in a new directory, only a change time that equals the directory's modification time still counts as a rename.
 
-An independent tester (a model) found that a `touch` has the same event. Its access time now tells it apart, except within the clock tick of the copy's creation.
-
 **Cost.** From the code: one more `fcntl` per opened file, one more event per `chmod`, and a flush of the watcher per possible copy. A copy that is renamed into a directory that is not watched yet,
-as by `rsync -r` without `-t`, can stay read-only. So does one by Python's `shutil.copy`, which a short run had hidden before.
+as by `rsync -r` without `-t`, can [stay read-only](touched-copy-of-claimed-file-stays-read-only.md). So does one by Python's `shutil.copy`, which a short run had hidden before.
 
 **Open.** `cp -p` and a `chmod` before the capture make the calls of a tool that sets the time and then the mode, as `shutil.copy2` does. A `chmod` and a rename make those of `rsync`.
 Such copies become writable, because the other outcome would make the ordinary copies of those tools read-only on every device. In a directory that is not watched yet, a `chmod` within the tick is missed too.

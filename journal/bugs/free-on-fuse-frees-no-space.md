@@ -15,4 +15,4 @@ On such a drive a file is therefore not evicted while a retained one of its path
 
 **Cost.** From the code: a version that is fetched again takes its space twice, and can exceed the cache size, until a user deletes the retained copy.
 
-**Tests.** `OnDemandScenarioTest#freeReportsNoSpace*`, `#secondFreeOnANetworkDrive*`; the script.
+**Tests.** `OnDemandScenarioTest#freeReportsNoSpace*`, `#secondFreeOnANetworkDrive*`; the script, both of whose checks fail on 045537e3.

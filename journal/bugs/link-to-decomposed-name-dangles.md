@@ -8,8 +8,7 @@ status` had no warning.
 **Cause:** Names are installed in NFC, but a link's target is copied byte for byte.
 
 **Fix.** An install, an output and the mount spell each name of a target in the folder as the disk does. The local hash of a relative target ignores its normalization,
-so no device publishes that spelling as an edit. The hash in an older row is converted when it is read. A new link is published in NFC. At first it kept its device's spelling,
-so that the copies which two devices made of one link conflicted, as an independent tester (a model) showed.
+so no device publishes that spelling as an edit. The hash in an older row is converted when it is read. A new link is [published in NFC](respelled-link-conflicts-with-itself.md).
 
 **Rejected.** Composing the target only when it is read, or only at the install: each device would publish an edit of the links that earlier releases have published.
 

@@ -12,4 +12,4 @@ arrive on a full drive is replaced by one that requires the save to survive.
 **Cost.** Every replaced version stays on such a drive until a user deletes it, and installs wait once it is full. That includes local layers such as gocryptfs and mergerfs,
 which cannot be told from sshfs. The first fix had left out all of FUSE for their sake.
 
-**Tests.** `RetainedFileLimitScenarioTest#handleOfAnotherMachine*`, `LinuxFileSystemTest#unknownType*`, and on bindfs `fuse_destroys_open_file.py`. Never run on a network drive.
+**Tests.** `RetainedFileLimitScenarioTest#handleOfAnotherMachine*`, `LinuxFileSystemTest#unknownType*`, and on bindfs `fuse_destroys_open_file.py`, which fails on 045537e3. With bindfs's default attribute cache it passed there too, probably because a stale link count made the file look used. Never run on a network drive.

@@ -10,10 +10,6 @@ needs a previous row, so the unread version gets no pin either.
 
 **Fix.** A new file whose lock file exists, and belongs to no other file, is installed as an unread version with an empty base. A save without a read then conflicts, on every platform.
 
-On Linux so is a file that a colleague renames to that name, which another tester (a model) showed.
-
-**Open.** That rename on macOS and Windows, where only a swap creates the hard link that keeps the access time.
-
 **Rejected.** A hold, with an incoming copy. In the mount an editor creates its lock file before it opens the document, so the hold would block that download.
 
 **Cost.** From the code: one listing of the directory for each new file that a known lock file matches.

@@ -7,4 +7,8 @@ The editor's save replaces it everywhere, with no conflict. The history keeps it
 
 **Cause.** From reading the code: [the fix for new files](new-file-under-lock-hides-conflict.md) is in `LoadedDocuments.beginSwap`. `beginMove` pins nothing at a target that has a lock file.
 
-**Fix.** Open.
+**Fix.** `beginMove` pins it too. That needs read events, so macOS and Windows are open: there only a swap creates the hard link that keeps the access time.
+
+**Cost.** From the code: one listing of the directory for each move to a name that a known lock file matches.
+
+**Tests.** The script; `DeletedUnreadVersionScenarioTest#firstSave*RenamedThere`, of which one is the expected failure.

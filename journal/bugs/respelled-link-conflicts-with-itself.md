@@ -7,4 +7,8 @@ that have the same target on each device. It breaks WC18. No version is lost.
 
 **Cause.** From reading the code: each device publishes its own spelling of the target. Only the local hash ignores the normalization, and the comparison of concurrent versions does not.
 
-**Fix.** Open.
+**Fix.** A target in the folder is published in NFC.
+
+**Cost.** From the code: such a link still conflicts with a concurrent one that an earlier release publishes in decomposed form.
+
+**Tests.** The script; `NameScenarioTest#concurrentLinks*`.

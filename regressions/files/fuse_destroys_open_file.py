@@ -22,7 +22,6 @@ def test_save(cluster, laptop, desktop):
             time.sleep(3 * POLL_INTERVAL_SECONDS)
             file.write(b"saved")
             file.truncate()
-        time.sleep(2)  # FUSE caches the attributes for 1 s.
         cluster.wait_for_sync()
         check_equal("the colleague's files", sorted(read_tree(desktop.root).values()), [b"colleague", b"saved"])
 

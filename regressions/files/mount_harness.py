@@ -31,7 +31,7 @@ def move_to_small_disk(device, has_fuse_layer):
         stack.callback(subprocess.run, ["umount", "-l", disk_directory], check=False)
         if has_fuse_layer:
             layer_directory.mkdir()
-            subprocess.run(["bindfs", disk_directory, layer_directory], check=True)
+            subprocess.run(["bindfs", "-o", "attr_timeout=0,entry_timeout=0", disk_directory, layer_directory], check=True)
             stack.callback(subprocess.run, ["fusermount3", "-u", "-z", layer_directory], check=False)
         device.stop_daemon()
         subprocess.run(["cp", "-a", device.root, layer_directory], check=True)
