@@ -69,6 +69,7 @@ public final class LoadedDocuments implements Closeable {
   private final UnlockedDocuments unlocked = new UnlockedDocuments();
   private final ReadMonitor monitor;
   private final UnreadVersions unreadVersions;
+  private final UnseenVersions unseenVersions;
   private final DeletedUnreadVersions deletedVersions;
   private final long startMillis;
   private final SequencedMap<String, LoadedDocument> documentsByPath = new LinkedHashMap<>();
@@ -105,6 +106,7 @@ public final class LoadedDocuments implements Closeable {
   public LoadedDocuments(
       FolderContext context, PathTable table, DeletedUnreadVersions deletedVersions) {
     this.deletedVersions = deletedVersions;
+    this.unseenVersions = new UnseenVersions(context);
     this.startMillis = context.environment().clock().getWallMillis();
     this.context = context;
     this.journal = context.index().getJournal();
@@ -285,6 +287,10 @@ public final class LoadedDocuments implements Closeable {
 
   public DeletedUnreadVersions getDeletedVersions() {
     return deletedVersions;
+  }
+
+  public UnseenVersions getUnseenVersions() {
+    return unseenVersions;
   }
 
   public UnreadVersions getUnreadVersions() {
@@ -487,7 +493,7 @@ public final class LoadedDocuments implements Closeable {
   public void observeCapture(
       PathTask task, DiskState.Present capture, UnreadVersions.@Nullable Pin stalePin) {
     if (context.filterLoader().getResidentPaths() != null) {
-      new UnseenVersions(context).observeCapture(table, task, capture);
+      unseenVersions.observeCapture(table, task, capture);
     }
     if (capture.stat().type() != FileStat.Type.FILE) {
       return;

@@ -181,7 +181,7 @@ public final class OnDemandFiles {
   }
 
   public UnseenVersions getUnseenVersions() {
-    return new UnseenVersions(context);
+    return engine.getLoadedDocuments().getUnseenVersions();
   }
 
   public List<String> listPins() {

@@ -123,6 +123,24 @@ class EvictedSaveScenarioTest extends BaseOnDemandScenarioTest {
     assertConflictEverywhere(path, "saved", "loaded");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeThatPrecedesTheMarkDoesNotEndIt(boolean isSaved) throws IOException {
+    beta.writeText(PATH, "loaded, appended");
+    runCommand(files -> files.getUnseenVersions().markPath(PATH));
+    syncAfterDelay();
+    assertEverywhere(Map.of(PATH, "loaded, appended"));
+    beta.getDisk().deleteFile(PATH);
+
+    if (isSaved) {
+      writeAndSync(beta, PATH, "saved");
+      assertConflictEverywhere(PATH, "saved", "loaded, appended");
+    } else {
+      syncAfterDelay();
+      assertEverywhere(Map.of());
+    }
+  }
+
   @Test
   void markEndsWithTheRenameOfAnUnchangedFile() throws IOException {
     runCommand(files -> files.getUnseenVersions().markPath(PATH));
