@@ -42,6 +42,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Leak | [A copied home revives a deleted owner-only directory as readable](bugs/copied-home-exposes-deleted-directory.md); not attempted | `copied_home_exposes_deleted_directory.py`, in group `race` |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
+| Leak | [A renamed file gets the local group of the file whose name it takes](bugs/two-restrictions-widen-access.md) | `two_restrictions_widen_access.py` |
 | Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md); an attempt was undone | `bundle_save_undoes_concurrent_changes.py`; `BundleSaveScenarioTest` |
 | Wrong | [A delete precedes a new name that has another inode](bugs/delete-precedes-new-inode.md) | `DeleteOrderScenarioTest#deleteAwaitsANewName*` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |

@@ -7,4 +7,4 @@ That follows `mv b.txt b.bak; mv a.txt b.txt` for 6 of 12 pairs of present files
 
 **Cause.** Not traced. By reading, `InstallAccess.prepareStaged` takes the predecessor's or the own template's rights whenever it finds no source, and compares the two restrictions only if it finds one.
 
-**Fix.** Open.
+**Fix.** Open; not attempted. `tryInheritFromSource` also stops at the first restricted source, without comparing the others.
