@@ -52,6 +52,11 @@ public final class UnseenVersions {
         .thenCompose(stat -> {
           if (stat.isEmpty() || !awaitsCapture(path, stat.get())) {
             return storeMark(path, stat);
+          } else if (context.filter().getProblem().isPresent()) {
+            return CompletableFuture.failedFuture(
+                new IOException(
+                    "the rename to '%s' is not recorded until %s is valid"
+                        .formatted(path, PathFilter.IGNORE_FILE_PATH)));
           } else if (context.hasElapsed(startNanos, CAPTURE_TIMEOUT)) {
             return CompletableFuture.failedFuture(
                 new IOException("the rename to '%s' is still being recorded".formatted(path)));

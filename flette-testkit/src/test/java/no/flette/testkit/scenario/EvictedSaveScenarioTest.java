@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -139,6 +140,16 @@ class EvictedSaveScenarioTest extends BaseOnDemandScenarioTest {
       syncAfterDelay();
       assertEverywhere(Map.of());
     }
+  }
+
+  @Test
+  void markFailsAtOnceWhileInvalidRulesHoldTheRename() throws IOException {
+    beta.writeText(".fletteignore", "- *.bak");
+    runFor(5);
+    beta.getDisk().renamePath(PATH, "north.psd");
+
+    assertThatThrownBy(() -> runCommand(files -> files.getUnseenVersions().markPath("north.psd")))
+        .hasStackTraceContaining("until .fletteignore is valid");
   }
 
   @Test
