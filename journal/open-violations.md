@@ -54,6 +54,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [The save of a loaded lockless document misses a colleague's rename](bugs/lockless-save-misses-remote-rename.md) | `lockless_save_misses_remote_rename.py` |
 | Wrong | [A lockless save conflicts with the version that it was made from](bugs/lockless-save-keeps-loaded-version.md) | `lockless_save_keeps_loaded_version.py` |
 | Wrong, caused | [A copy of a claimed file that is renamed in a new directory stays read-only](bugs/touched-copy-of-claimed-file-stays-read-only.md) | `touched_copy_of_claimed_file_stays_read_only.py` |
+| Wrong, caused | [The mount refuses to delete a renamed, unread file while the rules are invalid](bugs/mount-delete-waits-for-invalid-rule.md) | `mount_delete_waits_for_invalid_rule.py` |
 | Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
 | Wrong | [A user's `chmod` of a copy that has the original's time is missed](bugs/claim-lifts-read-only-of-new-file.md) | `claim_lifts_chmod_of_copy.py --kept-time` |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |

@@ -6,4 +6,8 @@
 
 **Cause.** From reading the code: `UnseenVersions.awaitsCapture` waits for a row at the new name, which an invalid ignore file postpones.
 
-**Fix.** Open.
+**Fix.** It fails at once, and `flette mount` prints the cause.
+
+**Open.** It still fails. Without a row no mark can be stored, so a save after that delete would replace the unread version.
+
+**Tests.** `EvictedSaveScenarioTest#markFailsAtOnce*`; the script is the expected failure.
