@@ -8,5 +8,6 @@ So does every later pin of `Site/Survey`, whose new files are not downloaded.
 **Cause.** Since 5ae926f5 the restored directory names the moved one as its source. `PinnedPaths.listShownPaths` returns only such successors, also while the pinned node is shown.
 
 **Fix.** A pin stays while its own directory is neither deleted nor replaced (`RestoredSourceScenarioTest#directoryThatStays*`).
+A deleted one that an offline save keeps is pinned by its path alone (`#directoryThatAnOfflineSave*`).
 
 **Cost.** The pin of an owner-only directory [no longer follows](remove-new-loses-pin-of-renamed-directory.md) a restore. Shown by a test.

@@ -92,7 +92,10 @@ public final class PinnedPaths {
                 .filter(node -> !node.link().sources().isEmpty())
                 .map(NodeView::getId)
                 .toList();
-    return new Pin(path, successors.isEmpty() ? listNodes(path) : successors);
+    Pin pin = new Pin(path, successors.isEmpty() ? listNodes(path) : successors);
+    // A deleted directory that only its entries keep has passed its nodes on to a successor.
+    List<String> shownPaths = listShownPaths(pin);
+    return shownPaths.isEmpty() || shownPaths.contains(path) ? pin : new Pin(path, List.of());
   }
 
   private List<Pin> listPins(String path) {

@@ -130,6 +130,25 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
   }
 
   @Test
+  void directoryThatAnOfflineSaveKeepsCanBePinned() throws IOException {
+    beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, 0L)));
+    beta.restartProcess();
+    HistoryApi.Source time = markFormerTree();
+    runCommands("mv A Z");
+    runCommandsWithoutSync("pause; write Z/n.dwg new");
+    restorePath(alpha, "", time);
+    runFor(40);
+    runCommands("resume");
+    OnDemandFiles files = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
+
+    beta.awaitResult(() -> files.pinPath("Z"));
+
+    runCommands("write Z/later.dwg later");
+    assertThat(files.listPins()).containsExactly("Z");
+    assertThat(beta.readAllTexts()).containsOnlyKeys("Z/n.dwg", "Z/later.dwg");
+  }
+
+  @Test
   void directoryThatStaysOutsideTheRootKeepsItsPin() throws IOException {
     beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, 0L)));
     beta.restartProcess();
