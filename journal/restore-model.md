@@ -18,8 +18,8 @@ Trees are compared by exact paths on the restoring device, and with the colleagu
 | Exemption | Why |
 |---|---|
 | A restore's dry run is not compared if a colleague saves during the run. | The save must be skipped, and with it each moved file and directory that depends on its path. The tree is still checked. |
-| A text need not survive an undo if the colleague removed it while the undone device moved it, and the undo lists a path as `kept`. | Without that move the delete stands, as the manual says. |
-| The version of a recorded conflict that had the plain name before a restore may keep it. The other must be in a copy. | The manual gives the name to either. Seed 7180 needs it. |
+| A text need not survive an undo if the colleague removed it during or after a race with the undone device's move of it, and the undo lists a path as `kept`. | Without that move the delete stands, as the manual says. |
+| The version of a recorded conflict that had the plain name before a restore may keep it. The other must be in a copy. | The manual gives the name to either. Seeds 7180 and 8196 need it. |
 | In an output, any version of a conflict may have the plain name. The number of copies is checked. | It depends on the device, and on the order of the pages. |
 
 Two thirds of `RestoreModelTest`'s seeds read the history in pages of 1 to 4 paths.

@@ -52,10 +52,12 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
   private final Set<String> overwrittenTexts = new TreeSet<>();
 
   /**
-   * What {@code beta} removed while {@code gamma} renamed it offline. Without that rename the
-   * delete stands, and the undo must list a path as changed.
+   * What {@code beta} removed while or after {@code gamma} renamed it offline. Without that rename
+   * the delete stands, and the undo must list a path as changed.
    */
   private final Set<String> concurrentlyRemovedTexts = new TreeSet<>();
+
+  private final Set<String> textsMovedOffline = new TreeSet<>();
 
   private int pagePathCount;
 
@@ -67,7 +69,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   @ParameterizedTest
   @MethodSource("no.flette.testkit.scenario.UndoModelTest#listSeeds")
-  @ValueSource(longs = 7180) // The recorded conflict copy's version has the plain name now.
+  @ValueSource(longs = {7180, 8196}) // The recorded conflict copy's version has the plain name now.
   void restoreGivesTheRecordedTreeOrNamesEachDifference(long seed) throws IOException {
     writeFirstTree(seed);
 
@@ -130,6 +132,10 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
               && (Objects.equals(recorded.get(path), actual.get(path))
                   || hasKeptItsName(recorded, path, actual, before))
               && (present.permissions().isOwnerOnly() || !former.permissions().isOwnerOnly());
+      // The copy of the other version has another name than the recorded copy.
+      isRestored |=
+          CopyNames.hasMarker(path)
+              && hasKeptItsName(recorded, CopyNames.removeMarker(path), actual, before);
       boolean isNamed = skipped.contains(path) || (!skipped.isEmpty() && CopyNames.hasMarker(path));
       boolean isConcurrent =
           concurrentTexts.contains(actual.getOrDefault(path, ""))
@@ -242,6 +248,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   @ParameterizedTest
   @MethodSource("no.flette.testkit.scenario.UndoModelTest#listSeeds")
+  @ValueSource(longs = 8141) // The colleague deletes its file after the race of two renames.
   void undoLosesNoTextOfOthersAndRevertsASingleWriter(long seed) throws IOException {
     writeFirstTree(seed);
     long timeMillis = markTime().timeMillis();
@@ -320,23 +327,31 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
       SimulatedDevice device = isOffline || !hasColleague || random.nextBoolean() ? gamma : beta;
       String command = drawCommand(device, "text");
       String concurrentCommand = isOffline ? drawCommand(beta, "other") : "";
+      List<String> removedTexts = new ArrayList<>(beta.readAllTexts().values());
       if (!command.isEmpty() && !concurrentCommand.isEmpty()) {
         commands.add("pause; %s; %s; resume".formatted(command, concurrentCommand));
-        List<String> texts = new ArrayList<>(beta.readAllTexts().values());
         Map<String, String> before = gamma.readAllTexts();
         runCommandsWithoutSync("pause; %s; %s".formatted(command, concurrentCommand));
-        // Racing renames that change the extension leave a text in two files.
-        beta.readAllTexts().values().forEach(texts::remove);
         Map<String, String> moved = gamma.readAllTexts();
         moved.entrySet().removeAll(before.entrySet());
-        texts.retainAll(moved.values());
-        concurrentlyRemovedTexts.addAll(texts);
+        textsMovedOffline.addAll(moved.values());
+        addRemovedTexts(removedTexts);
         runCommands("resume");
       } else if (!command.isEmpty()) {
         commands.add(command);
         runCommands(command);
+        if (device.equals(beta)) {
+          addRemovedTexts(removedTexts);
+        }
       }
     }
+  }
+
+  /** Racing renames that change the extension leave a text in two files, so this counts them. */
+  private void addRemovedTexts(List<String> formerTexts) throws IOException {
+    beta.readAllTexts().values().forEach(formerTexts::remove);
+    formerTexts.retainAll(textsMovedOffline);
+    concurrentlyRemovedTexts.addAll(formerTexts);
   }
 
   /** Returns a command that is valid on {@code device}, or an empty one. */
