@@ -38,6 +38,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15 | `BundleSaveScenarioTest#fileWhoseConflictCopy*` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
 | Loss | The rest of A23: [a stop during the catch-up after a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
+| Leak | [`--remove-new` after a new extension in a moved directory, or a second exchange](bugs/remove-new-loses-access-after-new-extension.md); not attempted | `remove_new_loses_access_after_new_extension.py` |
 | Leak | [A single file of a quickly replaced owner-only directory returns readable](bugs/restore-exposes-files-of-replaced-directory.md) | `RestoreIdentityScenarioTest#singleFileOfAQuickly*` |
 | Leak | [A copied home revives a deleted owner-only directory as readable](bugs/copied-home-exposes-deleted-directory.md); not attempted | `copied_home_exposes_deleted_directory.py`, in group `race` |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
@@ -74,6 +75,8 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
 | Wrong | [A restored server vouches after reading only wiped peers](bugs/restored-server-vouches-with-wiped-peer.md) | `restored_server_vouches_with_wiped_peer.py` |
+| Wrong | [An undo keeps a replacing directory that was renamed back and forth](bugs/undo-keeps-directory-replaced-and-renamed-back.md); not attempted | `undo_keeps_directory_replaced_and_renamed_back.py` |
+| Wrong | [An undo's dry run skips a file that the run restores beside a directory](bugs/undo-dry-run-skips-file-beside-directory.md) | `UndoPredecessorScenarioTest#dryRunRestoresAFileBeside*` |
 | Wrong | [`--remove-new` leaves a selection, and the pin of an owner-only directory or an exchanged file, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAn*` |
 | Hang | U31: a busy device is minutes behind | None. The cause is the event loop's processor time, which a scenario's virtual time does not count. |
 | Hang | [Changes wait for a saturated disk](bugs/backlog-misses-deadline.md) | None. A scenario with a slow disk passes. |

@@ -35,3 +35,6 @@ Not covered: renames and deletes during a restore, milestones that are created i
 | 8ea4fd94 | 2,001 to 2,200 | 4 of 800 | The dry run left a conflict copy in a new directory. An undo restored a file where a restored directory was needed. A deleted directory on another page made its successor owner-only. One check compared the names of a conflict across devices. |
 | eac00221 | 3,001 to 3,200 | 1 of 800 | An error of the check: it missed that the colleague had deleted one of two equal files. |
 | e8aeda3e | 4,001 to 4,200, not used for fixing | 1 of 800 | [Equal files on two pages](bugs/equal-files-on-two-pages.md), seed 4084. |
+| 302c5473, cd2b30f2, with the stricter checks | 5,001 to 5,150 | 0 of 600 | |
+| 08e88ba4, before a rebase | 7,001 to 7,200 | 1 of 800 | An error of the stricter check: the plain name of a conflict, seed 7180. |
+| cc7ad70a, before a rebase | 8,001 to 8,200, only `RestoreModelTest` | 3 of 600 | **Open**: [a dry run's skip](bugs/undo-dry-run-skips-file-beside-directory.md), seed 8124. Seeds 8141 and 8196 were errors of the checks, which were corrected afterwards. |

@@ -12,6 +12,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.UndoStatus;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
+import no.flette.testkit.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -258,6 +259,12 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   /** The undo changes 256 paths per page. */
   private static String repeatCommand(String format) {
     return IntStream.range(0, 800).mapToObj(format::formatted).collect(Collectors.joining(" && "));
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "is now a directory")
+  void dryRunRestoresAFileBesideADirectoryThatARenameNeeds() throws IOException {
+    undoCommands("write X/S/s.dwg s", "mv X/S T; beta rm X; beta write X file; rm X");
   }
 
   @Test
