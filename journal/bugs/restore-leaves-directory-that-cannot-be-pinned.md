@@ -6,4 +6,6 @@
 
 **Cause.** By reading: the restored directory names `Mistake` as its source, and `PinnedPaths.listShownPaths` prefers that successor to the pinned node, which only its child keeps alive.
 
-**Fix.** Open.
+**Fix.** Such a directory is [pinned by its path alone](restore-takes-pin-of-remaining-directory.md) (`RestoredSourceScenarioTest#directoryThatAnOfflineSave*`).
+
+**Cost.** That pin does not follow a rename of the directory. Derived from the code.
