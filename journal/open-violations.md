@@ -40,7 +40,6 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | The rest of A23: [a stop during the catch-up after a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
 | Leak | [`--remove-new` after a new extension in a moved directory, or a second exchange](bugs/remove-new-loses-access-after-new-extension.md); not attempted | `remove_new_loses_access_after_new_extension.py` |
 | Leak | [A single file of a quickly replaced owner-only directory returns readable](bugs/restore-exposes-files-of-replaced-directory.md) | `RestoreIdentityScenarioTest#singleFileOfAQuickly*` |
-| Leak | [A copied home revives a deleted owner-only directory as readable](bugs/copied-home-exposes-deleted-directory.md); not attempted | `copied_home_exposes_deleted_directory.py`, in group `race` |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Leak | [A renamed file gets the local group of the file whose name it takes](bugs/two-restrictions-widen-access.md) | `two_restrictions_widen_access.py` |

@@ -10,6 +10,8 @@ It returns with mode 0755 on the other devices, so their other users can read th
 **Cause.** From reading the code: if the delete is merged before the scan reaches the directory, `FileMatcher.matchReplacedVersion` matches it by its dot alone.
 `LocalFile.ofReplacedDot` gives it a link without permissions, and the save publishes that link in its chain. 77487081 has this too.
 
-**Fix.** Open.
+**Fix.** That link is owner-only if the directory is so on the disk, as that of a new directory would be.
 
-**Tests.** `regressions/files/copied_home_exposes_deleted_directory.py`
+**Cost.** A restriction that a colleague had lifted before the delete returns with the directory. No further I/O.
+
+**Tests.** `LocalFileTest`; `regressions/files/copied_home_exposes_deleted_directory.py`

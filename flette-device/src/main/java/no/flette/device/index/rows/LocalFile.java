@@ -122,12 +122,17 @@ public record LocalFile(
         null, PathView.EMPTY, null, snapshot, diskName, true, Presence.IN_SCOPE, Removal.NONE);
   }
 
-  /** Returns a file whose version is replaced, and known only by its {@code dot}. */
+  /**
+   * Returns a file whose version is replaced, and known only by its {@code dot}. A save below a
+   * directory publishes its link, which is therefore owner-only if {@code snapshot} is.
+   */
   public static LocalFile ofReplacedDot(
       String path, Dot dot, Snapshot snapshot, @Nullable String diskName) {
+    boolean isOwnerOnly = snapshot.isDirectory() && snapshot.stat().permissions().isOwnerOnly();
     NodeView node =
         new NodeView(
-            Link.ofNewNode(new FileId(path, dot), PathKeys.getName(path)),
+            Link.ofNewNode(new FileId(path, dot), PathKeys.getName(path))
+                .applyPermissions(Permissions.of(false, isOwnerOnly, false)),
             null,
             snapshot.isDirectory(),
             false,
