@@ -39,3 +39,4 @@ Not covered: renames and deletes during a restore, milestones that are created i
 | 08e88ba4, before a rebase | 7,001 to 7,200 | 1 of 800 | An error of the stricter check: the plain name of a conflict, seed 7180. |
 | cc7ad70a, before a rebase | 8,001 to 8,200, only `RestoreModelTest` | 3 of 600 | **Open**: [a dry run's skip](bugs/undo-dry-run-skips-file-beside-directory.md), seed 8124. Seeds 8141 and 8196 were errors of the checks, which were corrected afterwards. |
 | de231c38, before a rebase | 8,001 to 8,200, only `UndoModelTest` | 0 of 200 | |
+| de231c38 before a rebase, and 09000ef8 | 9,001 to 9,200, only `RestoreModelTest`, not used for fixing | 0 of 600 | |
