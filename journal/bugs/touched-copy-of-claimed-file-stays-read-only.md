@@ -13,6 +13,6 @@ For a file without events, `ProtectedFile.mayBeOriginalOf` takes any change time
 **Cost.** From the code: two `stat`s per such copy.
 
 **Open.** The two cases without events. A rename and a `chmod` leave the same timestamps there, so the former rule made a user's read-only copy writable: `Issued/plan.dwg` in
-`claim_lifts_chmod_of_copy.py`. The stricter mode wins.
+`claim_lifts_chmod_of_copy.py`. Widened rights are worse, so the fix was not undone.
 
 **Tests.** The case `touch` of `copy_of_claimed_file_stays_read_only.py`; the script is the expected failure.
