@@ -35,16 +35,17 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 |---|---|---|
 | Loss | [On macOS and Windows, a first save replaces a file that was renamed there](bugs/renamed-file-under-lock-hides-conflict.md) | `DeletedUnreadVersionScenarioTest#firstSaveWithoutReadEvents*` |
 | Loss | [On macOS and Windows, a moved stale save between a crash and a power loss](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#movedDocumentWithoutReadEvents*` |
-| Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15 | `BundleSaveScenarioTest#fileWhoseConflictCopy*` |
+| Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15. That [the new directory lacks the file](bugs/replacement-in-conflict-removes-renamed-version.md) is caused. | `BundleSaveScenarioTest#fileWhoseConflictCopy*`; `replacement_in_conflict_removes_renamed_version.py` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
+| Loss | [A slow save of a former content in a copied working copy is undone](bugs/slow-save-after-copy-is-undone.md): the rest of [an earlier bug](bugs/save-after-copy-matches-old-version.md) | `slow_save_after_copy_is_undone.py` |
 | Loss | The rest of A23: [a stop during the catch-up after a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
+| Leak | [A renamed file gets the local group of the file whose name it takes](bugs/two-restrictions-widen-access.md) | `two_restrictions_widen_access.py` |
 | Leak | [`--remove-new` after a new extension in a moved directory, or a second exchange](bugs/remove-new-loses-access-after-new-extension.md); not attempted | `remove_new_loses_access_after_new_extension.py` |
 | Leak | [A single file of a quickly replaced owner-only directory returns readable](bugs/restore-exposes-files-of-replaced-directory.md) | `RestoreIdentityScenarioTest#singleFileOfAQuickly*` |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
-| Leak | [A renamed file gets the local group of the file whose name it takes](bugs/two-restrictions-widen-access.md) | `two_restrictions_widen_access.py` |
-| Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md); an attempt was undone | `bundle_save_undoes_concurrent_changes.py`; `BundleSaveScenarioTest` |
-| Wrong | [A delete precedes a new name that has another inode](bugs/delete-precedes-new-inode.md) | `DeleteOrderScenarioTest#deleteAwaitsANewName*` |
+| Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md); an attempt was undone | `bundle_save_undoes_concurrent_changes.py`; `BundleSaveScenarioTest#saveUndoesNo*`, `#saveWithoutAFormerFile*`, `#saveInPlace*` |
+| Wrong | [A delete precedes a new name that has another inode](bugs/delete-precedes-new-inode.md); an attempt was undone | `DeleteOrderScenarioTest#deleteAwaitsANewName*` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
 | Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
 | Wrong | [A file returns if its directory is deleted while a rename of that is being published](bugs/late-keep-undoes-delete.md) | `UndoneDeleteScenarioTest#deleteOfAPartlyPublishedRename*` |
@@ -54,12 +55,11 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [The save of a loaded lockless document misses a colleague's rename](bugs/lockless-save-misses-remote-rename.md) | `lockless_save_misses_remote_rename.py` |
 | Wrong | [A lockless save conflicts with the version that it was made from](bugs/lockless-save-keeps-loaded-version.md) | `lockless_save_keeps_loaded_version.py` |
 | Wrong, caused | [A copy of a claimed file that is renamed in a new directory stays read-only](bugs/touched-copy-of-claimed-file-stays-read-only.md) | `touched_copy_of_claimed_file_stays_read_only.py` |
-| Wrong, caused | [The mount refuses to delete a renamed, unread file while the rules are invalid](bugs/mount-delete-waits-for-invalid-rule.md) | `mount_delete_waits_for_invalid_rule.py` |
 | Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
 | Wrong | [A user's `chmod` of a copy that has the original's time is missed](bugs/claim-lifts-read-only-of-new-file.md) | `claim_lifts_chmod_of_copy.py --kept-time` |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |
 | Wrong | U72: [a deleted empty directory returns after a lost index and journal](bugs/collected-empty-directory-returns.md) | `CollectedVersionScenarioTest#emptyDirectoryWhoseDelete*` |
-| Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | `EmptiedRootScenarioTest#deletesOfMost*`; seven [seeds](#simulator) |
+| Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | `EmptiedRootScenarioTest#deletesOfMost*`; ten [seeds](#simulator) |
 | Wrong | A file that replaces a directory and is deleted within 1 s returns | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) in 42 scenarios |
 | Wrong | Without inode numbers and exact birth times, a moved empty directory is taken for a new sibling. Without that guess, no rename of an empty directory would be a move there. | `ReplacedDirectoryScenarioTest#emptyDirectoryIsNotTaken*` |
 | Wrong | The rest of U36: a reload and a save just before a power loss give a conflict with the replaced version | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` |
@@ -72,9 +72,11 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [A copied home keeps a lifted permission of a changed file](bugs/copied-home-keeps-lifted-mode-of-changed-file.md) | `copied_home_keeps_lifted_mode_of_changed_file.py` |
 | Wrong | [A restored home keeps a restriction that it had queued](bugs/copied-home-misses-colleagues-chmod.md) | `RecoveryPropertyScenarioTest#restrictionThatTheBackup*`; its seed 1068 |
 | Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
+| Wrong | [An edit after the restore of a backup with an uncaptured rename conflicts with its base](bugs/edit-after-uncaptured-backup-invents-conflict.md) | `edit_after_uncaptured_backup_invents_conflict.py` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
 | Wrong | [A restored server vouches after reading only wiped peers](bugs/restored-server-vouches-with-wiped-peer.md) | `restored_server_vouches_with_wiped_peer.py` |
 | Wrong | [An undo keeps a replacing directory that was renamed back and forth](bugs/undo-keeps-directory-replaced-and-renamed-back.md); not attempted | `undo_keeps_directory_replaced_and_renamed_back.py` |
+| Wrong, caused | [The mount refuses to delete a renamed, unread file while the rules are invalid](bugs/mount-delete-waits-for-invalid-rule.md) | `mount_delete_waits_for_invalid_rule.py` |
 | Wrong | [An undo's dry run skips a file that the run restores beside a directory](bugs/undo-dry-run-skips-file-beside-directory.md) | `UndoPredecessorScenarioTest#dryRunRestoresAFileBeside*` |
 | Wrong | [`--remove-new` leaves a selection, and the pin of an owner-only directory or an exchanged file, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAn*` |
 | Hang | U31: a busy device is minutes behind | None. The cause is the event loop's processor time, which a scenario's virtual time does not count. |
@@ -87,6 +89,23 @@ Leads, which are not confirmed:
 - The soak profiles `office` (seed 7103), `renames` (7102) and `harsh` (7101) ran on overloaded cores and lost no acknowledged version. The history lacked 14 saves that were overwritten 4 to 18 s later.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
 - `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived. One further run, at a load average of 300, passed. Its queue dropped 2,219 of 7,314 packets, so a TCP backoff beyond the 10 s is the guess.
+- After a lost index and journal, a stale save of a lockless document replaced an unread version. Seen once.
+- After the same loss, the save of a locked document conflicted with an unrelated file, in a directory that a colleague had renamed and created again. The renamed directory lacked the document. Seen once.
+- A stale save replaced an unread version whose document's lock file first appeared after the install. Seen once.
+- A save that stayed open for 13 s is not in the history. Its device lost index and journal 5 s later, before any acknowledgement. Seen once.
+- Offline, a save that left a locked document's name vacant for over 1 s missed a colleague's rename, and the replaced version stayed. Seen once.
+- Online, a vacancy of 2.3 s under a lock file was published as a delete, so a concurrently kept predecessor stayed as a false conflict. Seen once.
+- In the same run, a replaced version was shown once as a conflict copy.
+- A version that had been replaced four times was live again after concurrent deletes of conflict copies and a rebuild. Seen once; 84 directed variants passed.
+- `backup restore --path` of a file in an owner-only directory writes it with mode 0644.
+- After a copy and an upgrade from ccf68664, a queued `chmod` stayed local in 6 of 60 cases.
+- `CatchUp.awaitOwnRecords` never retries a failed search.
+- In the mount, a log rotation makes a conflict copy.
+- In the mount, `mv` and then `rm` of an unread file take 1.4 s.
+- `resolve --dry-run` says "would resolve" for an open document.
+- With files on demand, a dry run missed the skip of an absent, edited conflict copy. It was not reproduced.
+- `flette.cmd` does not use `backup.options`.
+- Two exemptions of `RestoreModelTest` are wider than needed: any changed path exempts all concurrently removed texts, and a concurrent save exempts its ancestors' permissions.
 
 ## Items
 

@@ -146,7 +146,7 @@ Another model that wrote none of the code tried to refute the later arguments, b
 
 | Still open | Why | Fix |
 |---|---|---|
-| E2 and E4, where the access time [is not used](stale-saves.md#not-covered) | No argument covers a restart, a rename or the 513th document. The access time is still on the disk. | Store the unread versions in the index, move them with their rows, and probe them before the first scan. Only a save by rename while the daemon is stopped destroys the evidence. |
+| E2 and E4, where the access time [is not used](stale-saves.md#what-stays-undecidable) | No argument covers a restart, a rename or the 513th document. The access time is still on the disk. | Store the unread versions in the index, move them with their rows, and probe them before the first scan. Only a save by rename while the daemon is stopped destroys the evidence. |
 
 **`LegacyKeeps` is acceptable as a step of the migration.** It breaks the rule that a merge causes no publication, but only once, for renames that a user made, and from a table that
 only the migration fills. Its KEEPs have an empty base, so they replace nothing, and repeating one is harmless. Without it a renamed file is lost. Its cost is that every device that had the renamed version may publish a KEEP, not only the renamer. One of those can undo a concurrent delete of the revived file.

@@ -2,6 +2,8 @@
 
 **Found by.** Simulator seed 99516 on d659c3eb (U72).
 
+**Symptom.** A device loses its index before it has removed an empty directory that a colleague deleted. The rebuild publishes the directory as a new one.
+
 **What was tried.** 12 scenarios on a disk without inode numbers: a stop or a crash at the removal; a lost index, a copied root or a lost journal too; and a retention of 8 s or 1 hour.
 The directory returns only if the journal is lost and the delete is collected. The seed was not replayed.
 
@@ -13,3 +15,5 @@ The directory returns only if the journal is lost and the delete is collected. T
 
 **Not reproduced within the retention.** Up to 60 scenarios on a disk without inode numbers varied the directory's origin (created, renamed, below a renamed parent, surviving a delete),
 the loss (index, journal, a copied root) and the time of the crash. The directory returned in none.
+
+**Cost.** None, since the code is unchanged.

@@ -4,6 +4,8 @@
 
 **Symptom.** ccf68664 publishes a rename and a concurrent delete, and collects the rename's record 30 days later. The renamer then merges a checkpoint that equals one after an ordinary delete, and discards the file.
 
+**Cause.** Once the rename's record is collected, nothing in the checkpoint shows that the delete was concurrent with it.
+
 **Fix.** Before the merge of a checkpoint beyond the history, `LegacyKeeps` notes the files that this device had renamed. After the next barrier it withholds those whose node has no record left.
 
 **Failed attempts.** That change was dropped at first, because no test failed without it. `rename_against_delete_before_upgrade.py` was extended so that ccf68664 truncates the log before the upgrade, in five variants:

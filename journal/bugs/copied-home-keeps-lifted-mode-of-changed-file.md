@@ -13,3 +13,5 @@ it keeps the old mode, although every wait succeeds. An edit between the copy an
 **Fix.** Open.
 
 **Tests.** `regressions/files/copied_home_keeps_lifted_mode_of_changed_file.py`
+
+**Cost.** None, since the code is unchanged.

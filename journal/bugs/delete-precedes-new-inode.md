@@ -19,4 +19,8 @@ which were to free the space. An independent tester (a model) found that, and th
 
 **Not reproduced.** The seeds' own timing depends on their commit. In 48 scenario variants with a restore, the start of a rebuild kept both names or the order was right. So the test copies the file with its time.
 
+**Fix.** Open.
+
+**Cost.** None, since the attempt is undone.
+
 **Test.** `DeleteOrderScenarioTest#deleteAwaitsANewNameWithItsSizeAndTime`, which is expected to fail.

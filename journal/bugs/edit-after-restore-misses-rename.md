@@ -8,6 +8,6 @@
 
 **Fix.** It always does. The tests for a stale or truncated file apply as for a base that has not moved.
 
-**Cost.** None known.
+**Cost.** After a restore, an edited file's base is also looked up under its later names. Not measured.
 
 **Tests.** `CopiedRootScenarioTest.editFollowsAColleaguesRename` and `editAfterARestoredHome*`; `edit_after_restore_misses_rename.py`.

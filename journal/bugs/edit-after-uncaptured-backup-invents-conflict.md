@@ -13,3 +13,5 @@ The backup is restored, and a file in the directory is edited before the first s
 **Fix.** Open.
 
 **Tests.** `regressions/files/edit_after_uncaptured_backup_invents_conflict.py`
+
+**Cost.** None, since the code is unchanged.

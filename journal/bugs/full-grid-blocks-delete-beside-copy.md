@@ -9,4 +9,6 @@ and `status` does not name it. Deleting `Copy` too did not release it within 20 
 
 **Fix.** That change is undone, so [its bug](delete-precedes-new-inode.md) is open again.
 
+**Cost.** None beyond that bug: a delete does no further work.
+
 **Test.** `full_grid_blocks_delete_beside_copy.py`.

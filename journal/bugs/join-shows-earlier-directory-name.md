@@ -12,3 +12,5 @@ A rename of the name that the installer had already vacated gave a second direct
 **Fix.** Open. Letting a descendant's later link win changes the tree of existing logs, so releases would disagree. Hiding the directory until the rename arrives would hide the new save too (P5). Neither was built.
 
 **Test.** `CatchUpScenarioTest#newDeviceNeverShows*`, an expected failure.
+
+**Cost.** None, since the code is unchanged.

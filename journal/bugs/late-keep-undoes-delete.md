@@ -19,3 +19,5 @@ The second delete could not replace a KEEP that it had not seen. By reading, the
 Like A28 and B1, it needs a delete that leaves a record, and so a new protocol. The present outcome loses nothing.
 
 **Test.** `UndoneDeleteScenarioTest#deleteOfAPartlyPublishedRename*`, an expected failure.
+
+**Cost.** None, since the code is unchanged.

@@ -9,3 +9,7 @@ the loaded one, on every device. It breaks BR2 and BR8, and `docs/limits.md` doe
 [another fix](stale-save-replaces-conflict-copy.md). It does not arise if a loaded version keeps the plain name when a concurrent one arrives.
 
 **Fix.** Open; not attempted. Every version stays, and replacing the copy would bring that loss back.
+
+**Cost.** None, since the code is unchanged.
+
+**Test.** `lockless_save_keeps_loaded_version.py`, an expected failure.

@@ -11,3 +11,7 @@ to the vacant path, and `observeCapture` uses a pin only if that path has a row.
 
 **Fix.** Open; not attempted. Both versions stay in the working copies. To follow the rename, the save would have to leave the path to which its editor saves again,
 and a preview's read would make any later new file of that name an edit of the renamed one.
+
+**Cost.** None, since the code is unchanged.
+
+**Test.** `lockless_save_misses_remote_rename.py`, an expected failure.

@@ -15,3 +15,5 @@ It knows only the records of `shown-v1` that have a version, and no spooled save
 **Fix.** Open.
 
 **Tests.** `regressions/load/lost_index_at_upgrade_revives_deleted_entries.py`
+
+**Cost.** None, since the code is unchanged.

@@ -10,6 +10,6 @@
 
 A mirror that copied a file within those 100 ms still reverted it. A file with the content and the modification time of a version is now that version, and no new save.
 
-**Cost.** Not measured.
+**Cost.** The match also compares the file's modification time with the version's. Not measured. [A slow save is undone](slow-save-after-copy-is-undone.md) because of the 100 ms.
 
 **Test.** `mirror_reverts_newer_version.py`, also with `--immediate`.

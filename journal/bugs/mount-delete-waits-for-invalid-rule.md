@@ -10,4 +10,6 @@
 
 **Open.** It still fails. Without a row no mark can be stored, so a save after that delete would replace the unread version.
 
+**Cost.** From the code: the wait also checks whether the rules are invalid. Not measured.
+
 **Tests.** `EvictedSaveScenarioTest#markFailsAtOnce*`; the script is the expected failure.

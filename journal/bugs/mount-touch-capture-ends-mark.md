@@ -7,6 +7,8 @@
 **Cause.** From reading the code: `UnseenVersions.observeCapture` takes the mark before it compares the hashes. So a capture of the `touch` that ends after the mark removes it,
 and the overwrite finds none. [An append's capture](mount-append-revives-deleted-file.md) takes a mark in the same way.
 
-**Fix.** That of the append, 090ed222: a capture of the state at the mark leaves it. Its cost is there.
+**Fix.** That of the append, 090ed222: a capture of the state at the mark leaves it.
+
+**Cost.** The daemon keeps the file's metadata with each mark, in memory. Not measured.
 
 **Tests.** `EvictedSaveScenarioTest#changeThatPrecedesTheMark*`, with an append. The script passed its one run since, which proves little for so rare a race.

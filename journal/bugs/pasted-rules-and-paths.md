@@ -25,6 +25,6 @@ Refusing `/tmp/...` and `/media/...`: both are common anchored rules.
 Applying each suffix of such a rule was rejected: `/data/raw/*.csv` would silently ignore every top-level table until `data` exists.
 `UndecidableCaseScenarioTest.ruleWithAnotherRoot*` shows that the other devices have the same evidence for both meanings.
 
-**Cost.** Not measured.
+**Cost.** Rules, selections and the paths that they are matched with are also scanned for those characters. Not measured.
 
 **Test.** `PathFilterTest`, `DeviceSettingsTest`, `PastedNameScenarioTest`.

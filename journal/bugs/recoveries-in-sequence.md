@@ -19,6 +19,6 @@ The tests of a lost queue, run with a rebuild, found three more. They are in `Co
 
 **Open.** Of seeds 1001 to 1200, run without checkpoints, 1068 fails: a restored home [keeps a lifted restriction](copied-home-misses-colleagues-chmod.md).
 
-**Cost.** Not measured.
+**Cost.** A rebuild also keeps the vacated paths and the rows of interrupted installs, and looks for its device's own later records. Not measured.
 
 **Tests.** `RecoveryPropertyScenarioTest.recoveriesChangeNothing`. `-Dflette.firstSeed` and `-Dflette.seedCount` select other random histories.

@@ -10,3 +10,7 @@
 The directories have two nodes each then, and `Restorations.restoreMovedDirectory` looks only at the first moved one. This has no script.
 
 **Fix.** Open.
+
+**Cost.** None, since the code is unchanged.
+
+**Test.** `remove_new_loses_access_after_new_extension.py`, an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** The pin follows the rename. The restore then creates the entries again and deletes the renamed ones, so `PinnedPaths` finds no successor. An undo renames them back.
 
-**Fix.** The restored directory [names the renamed one as its source](remove-new-loses-local-access.md), which has the cost. A pin follows a directory's first source.
+**Fix.** The restored directory [names the renamed one as its source](remove-new-loses-local-access.md). A pin follows a directory's first source.
 
 **Regression.** The pin also [left a directory that stayed](restore-takes-pin-of-remaining-directory.md).
 
@@ -14,5 +14,7 @@
 
 **Open.** The pin of an owner-only directory stays behind. A selection follows only moves. A file's pin follows a source only once its own node is gone, which an exchange does not cause.
 All need the restore to rename nodes back.
+
+**Cost.** The lookup of a pin also follows the sources of directories. Not measured.
 
 **Test.** `RestoredSourceScenarioTest#pinFollows`, and the script. `#selectionFollows` and `#pinFollowsAn*` are expected to fail.

@@ -12,3 +12,5 @@ with no conflict, which lasts, while the return is temporary. It also covers nei
 **Fix.** Open. The KEEP would have to wait for the save's capture, and be merged into that SAVE.
 
 **Test.** `UncapturedSaveScenarioTest`, an expected failure.
+
+**Cost.** None, since the code is unchanged.

@@ -10,3 +10,5 @@ replaced the user's version in `Archive`, and the new `Current` lacked it. The l
 **Fix.** Open.
 
 **Test.** `replacement_in_conflict_removes_renamed_version.py`.
+
+**Cost.** None, since the code is unchanged.

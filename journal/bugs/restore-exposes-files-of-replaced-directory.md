@@ -11,3 +11,5 @@
 **Open.** If the replacement took under 1 s, the deletes do not record the directory's restriction. A restore of a single file in it, or of a mass delete, then still misses it (`#singleFileOfAQuickly*`).
 
 **Cost.** Those files stay owner-only until a user opens them. Derived from the code.
+
+**Tests.** The script, and those two scenarios, of which the second is an expected failure.

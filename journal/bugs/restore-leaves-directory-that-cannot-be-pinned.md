@@ -9,3 +9,5 @@
 **Fix.** Such a directory is [pinned by its path alone](restore-takes-pin-of-remaining-directory.md) (`RestoredSourceScenarioTest#directoryThatAnOfflineSave*`).
 
 **Cost.** That pin does not follow a rename of the directory. Derived from the code.
+
+**Tests.** The script, and that scenario.

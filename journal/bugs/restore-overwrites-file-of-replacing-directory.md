@@ -10,3 +10,5 @@ The moved version existed at the restored time and at the request, and is then i
 **Fix.** `ReplacedFiles` writes such a path last, and only if the moved file has its former name again (`RestoreIdentityScenarioTest#keepsAReplacingFile*`).
 
 **Cost.** A restore of only the replaced directory skips such a file, as 77487081 did. Derived from the code.
+
+**Tests.** The script, and that scenario.

@@ -11,3 +11,5 @@ So does every later pin of `Site/Survey`, whose new files are not downloaded.
 A deleted one that an offline save keeps is pinned by its path alone (`#directoryThatAnOfflineSave*`).
 
 **Cost.** The pin of an owner-only directory [no longer follows](remove-new-loses-pin-of-renamed-directory.md) a restore. Shown by a test.
+
+**Tests.** The script, and those two scenarios.

@@ -14,3 +14,5 @@ no such condition. Three restored servers cannot be told from three restarted on
 **Fix.** Open, and not attempted. A server could refuse the evidence of a peer that it has seen wiped in this run. But it may first read that peer after the peer's recovery, so the peer would have to report whose logs it has read.
 
 **Tests.** `regressions/load/restored_server_vouches_with_wiped_peer.py`
+
+**Cost.** None, since the code is unchanged.

@@ -1,7 +1,8 @@
 # The site limit was waived while slow sites still answered
 
-**Found.** By `SiteScenarioTest.writerSpreadsNewAndEditedFilesOverSlowSites`, after an unrelated change of the device's I/O. With a disk
-delay of 2.5 s at the other sites, a version depended on the writer's site. The earlier code failed alike on 1 of 10 other seeds.
+**Found.** By `SiteScenarioTest.writerSpreadsNewAndEditedFilesOverSlowSites`, after an unrelated change of the device's I/O.
+
+**Symptom.** With a disk delay of 2.5 s at the other sites, a version depended on the writer's site. The earlier code failed alike on 1 of 10 other seeds.
 
 **Cause.** A Prepare takes two disk operations, and can wait for a third. That exceeded the 5 s after which a writer waives the limit.
 

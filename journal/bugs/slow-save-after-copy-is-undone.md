@@ -11,3 +11,5 @@ A later rename or `chmod` exceeds that.
 **Fix.** Open.
 
 **Test.** `slow_save_after_copy_is_undone.py`.
+
+**Cost.** None, since the code is unchanged.

@@ -8,3 +8,7 @@ That follows `mv b.txt b.bak; mv a.txt b.txt` for 6 of 12 pairs of present files
 **Cause.** Not traced. By reading, `InstallAccess.prepareStaged` takes the predecessor's or the own template's rights whenever it finds no source, and compares the two restrictions only if it finds one.
 
 **Fix.** Open; not attempted. `tryInheritFromSource` also stops at the first restricted source, without comparing the others.
+
+**Cost.** None, since the code is unchanged.
+
+**Test.** `two_restrictions_widen_access.py`, an expected failure.

@@ -10,3 +10,5 @@ The dry run lists the file as skipped. The run restores it as a conflict copy, a
 **Fix.** Open, not attempted.
 
 **Test.** `UndoPredecessorScenarioTest#dryRunRestoresAFileBeside*` is expected to fail.
+
+**Cost.** None, since the code is unchanged.

@@ -8,3 +8,7 @@ The deleted `Current/plan.dwg` is not restored, and is listed as "has a version 
 **Cause.** Not traced. It needs the directory to return to its first name in between.
 
 **Fix.** Open.
+
+**Cost.** None, since the code is unchanged.
+
+**Test.** `undo_keeps_directory_replaced_and_renamed_back.py`, an expected failure.
