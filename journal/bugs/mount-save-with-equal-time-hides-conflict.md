@@ -6,4 +6,8 @@
 
 **Cause.** By reading: since 090ed222, `UnseenVersions.precedesMark` takes a capture with the marked inode, size and modification time for an earlier change, whatever its change time.
 
-**Fix.** Open.
+**Fix.** A later change time is a later change.
+
+**Cost.** By the code, a `chmod` between such a mark and the capture of an earlier append can give a needless conflict. Not measured.
+
+**Test.** That script.

@@ -103,7 +103,9 @@ public final class UnseenVersions {
     return marked != null
         && stat.inode() == marked.inode()
         && (stat.changeNanos() < marked.changeNanos()
-            || (stat.size() == marked.size() && stat.modifiedNanos() == marked.modifiedNanos()));
+            || (stat.changeNanos() == marked.changeNanos()
+                && stat.size() == marked.size()
+                && stat.modifiedNanos() == marked.modifiedNanos()));
   }
 
   /** Removes the mark with the row, as after a delete that no save has followed. */
