@@ -75,10 +75,12 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [An edit after the restore of a backup with an uncaptured rename conflicts with its base](bugs/edit-after-uncaptured-backup-invents-conflict.md) | `edit_after_uncaptured_backup_invents_conflict.py` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
 | Wrong | [A restored server vouches after reading only wiped peers](bugs/restored-server-vouches-with-wiped-peer.md) | `restored_server_vouches_with_wiped_peer.py` |
+| Wrong | [A long queue on a slow uplink waives the site limit](bugs/long-uplink-queue-waives-site-limit.md) | `long_uplink_queue_waives_site_limit.py`, in the group `race` |
 | Wrong | [An undo keeps a replacing directory that was renamed back and forth](bugs/undo-keeps-directory-replaced-and-renamed-back.md); not attempted | `undo_keeps_directory_replaced_and_renamed_back.py` |
 | Wrong, caused | [The mount refuses to delete a renamed, unread file while the rules are invalid](bugs/mount-delete-waits-for-invalid-rule.md) | `mount_delete_waits_for_invalid_rule.py` |
 | Wrong | [An undo's dry run skips a file that the run restores beside a directory](bugs/undo-dry-run-skips-file-beside-directory.md) | `UndoPredecessorScenarioTest#dryRunRestoresAFileBeside*` |
 | Wrong | [`--remove-new` leaves a selection, and the pin of an owner-only directory or an exchanged file, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAn*` |
+| Wrong, caused | [The pin of a revived directory does not follow its rename](bugs/pin-of-revived-directory-misses-rename.md) | `pin_of_revived_directory_misses_rename.py` |
 | Hang | U31: a busy device is minutes behind | None. The cause is the event loop's processor time, which a scenario's virtual time does not count. |
 | Hang | [Changes wait for a saturated disk](bugs/backlog-misses-deadline.md) | None. A scenario with a slow disk passes. |
 | Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | `SlowRebuildScenarioTest#deleteIsPublished*` |
@@ -104,6 +106,11 @@ Leads, which are not confirmed:
 - In the mount, `mv` and then `rm` of an unread file take 1.4 s.
 - `resolve --dry-run` says "would resolve" for an open document.
 - With files on demand, a dry run missed the skip of an absent, edited conflict copy. It was not reproduced.
+- After three directories had rotated their names and `restore --remove-new` had reverted that, the pin of `Cur` stayed at `Old`.
+- A restore without `--remove-new` after `rm -r Cur; mv Next Cur; mv Cur Done` duplicates a file.
+- A wait timed out on a read-only device with queued renames.
+- An interrupted `drain` may be applied again.
+- The kill in `interrupted_leave_cannot_be_repeated.py` can miss, which fails the script's setup.
 - `flette.cmd` does not use `backup.options`.
 - Two exemptions of `RestoreModelTest` are wider than needed: any changed path exempts all concurrently removed texts, and a concurrent save exempts its ancestors' permissions.
 

@@ -9,4 +9,6 @@ and in 2 of 3 on 77487081. One run each with queues of 2, 4 and 8 s kept the lim
 
 **Fix.** Open.
 
+**Cost.** None, since the code is unchanged.
+
 **Test.** `long_uplink_queue_waives_site_limit.py`.

@@ -8,3 +8,7 @@ The pin stays at the former name, and later files are not downloaded.
 **Cause.** By reading: since c509edf5, `PinnedPaths.createPin` stores such a pin without nodes, so it has nothing to follow.
 
 **Fix.** Open.
+
+**Cost.** None, since the code is unchanged.
+
+**Test.** That script, an expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a directory is [pinned by its path alone](restore-takes-pin-of-remaining-directory.md) (`RestoredSourceScenarioTest#directoryThatAnOfflineSave*`).
 
-**Cost.** That pin does not follow a rename of the directory. Derived from the code.
+**Cost.** That pin [does not follow a rename](pin-of-revived-directory-misses-rename.md) of the directory.
 
 **Tests.** The script, and that scenario.
