@@ -67,3 +67,18 @@ The same method and machine type, with the later fixes too.
 | S3, the writer's CPU | 44.0, 46.3, 47.7 s | 49.8, 42.9, 42.9 s | 46.3; 42.9 |
 
 These rows show no cost. They have no delete, restore, rebuild or second site, so they do not measure the added sync before a delete, the reads of a directory's restore, or the wait for a slow site.
+
+## Commit `30cae37d`
+
+The same method and machine type.
+
+| Figure | `045537e3` | `30cae37d` | Medians |
+|---|---|---|---|
+| S1, save p99 | 461, 267, 416 ms | 259, 353, 443 ms | 416; 353 |
+| S1, save p50 | 125, 99, 113 ms | 97, 86, 107 ms | 113; 97 |
+| S1, slowest save | 611, 375, 562 ms | 364, 449, 2,046 ms | 562; 449 |
+| S1, duration of the import | 21.5, 21.4, 22.0 s | 18.9, 18.2, 22.2 s | 21.5; 18.9 |
+| S3, import | 14.5, 14.7, 15.3 s | 14.6, 16.6, 14.2 s | 14.7; 14.6 |
+| S3, the writer's CPU | 44.5, 44.6, 45.3 s | 44.8, 50.6, 43.5 s | 44.6; 44.8 |
+
+The medians show no cost. The save of 2 s was not traced; its run waited longest for its virtual CPUs.

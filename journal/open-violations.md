@@ -90,6 +90,7 @@ Leads, which are not confirmed:
 
 - The soak profiles `office` (seed 7103), `renames` (7102) and `harsh` (7101) ran on overloaded cores and lost no acknowledged version. The history lacked 14 saves that were overwritten 4 to 18 s later.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
+- `offline_renames_crash_every_start.py` did not have its 160,000 queued operations acknowledged within its limit on 30cae37d, at a load average of 130 to 290 and a low priority. No daemon crashed. It has not been repeated on a quiet machine.
 - `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived. One further run, at a load average of 300, passed. Its queue dropped 2,219 of 7,314 packets, so a TCP backoff beyond the 10 s is the guess.
 - After a lost index and journal, a stale save of a lockless document replaced an unread version. Seen once.
 - After the same loss, the save of a locked document conflicted with an unrelated file, in a directory that a colleague had renamed and created again. The renamed directory lacked the document. Seen once.
@@ -110,7 +111,6 @@ Leads, which are not confirmed:
 - A restore without `--remove-new` after `rm -r Cur; mv Next Cur; mv Cur Done` duplicates a file.
 - A wait timed out on a read-only device with queued renames.
 - An interrupted `drain` may be applied again.
-- The kill in `interrupted_leave_cannot_be_repeated.py` can miss, which fails the script's setup.
 - `flette.cmd` does not use `backup.options`.
 - Two exemptions of `RestoreModelTest` are wider than needed: any changed path exempts all concurrently removed texts, and a concurrent save exempts its ancestors' permissions.
 
