@@ -33,6 +33,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 
 | Harm | Bug | Expected failure |
 |---|---|---|
+| Loss | [A recreated directory with a conflict still replaces renamed files now and then](bugs/conflict-makes-recreated-directory-a-save.md); not traced | `conflict_makes_recreated_directory_a_save.py`, in group `race` |
 | Loss | [On macOS and Windows, a first save replaces a file that was renamed there](bugs/renamed-file-under-lock-hides-conflict.md) | `DeletedUnreadVersionScenarioTest#firstSaveWithoutReadEvents*` |
 | Loss | [On macOS and Windows, a moved stale save between a crash and a power loss](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#movedDocumentWithoutReadEvents*` |
 | Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15. That [the new directory lacks the file](bugs/replacement-in-conflict-removes-renamed-version.md) is caused. | `BundleSaveScenarioTest#fileWhoseConflictCopy*`; `replacement_in_conflict_removes_renamed_version.py` |
