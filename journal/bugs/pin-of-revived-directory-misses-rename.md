@@ -7,8 +7,8 @@ The pin stays at the former name, and later files are not downloaded.
 
 **Cause.** By reading: since c509edf5, `PinnedPaths.createPin` stores such a pin without nodes, so it has nothing to follow.
 
-**Fix.** Open.
+**Fix.** Such a pin follows the deleted directory that was at its path, and still not its successor. The index has no place for that distinction, so the nodes are read from the path at the pin and at each start.
 
-**Cost.** None, since the code is unchanged.
+**Cost.** From the code: one lookup per such pin for each path that is checked. A stop between the merge of the rename and its install still leaves the pin behind.
 
-**Test.** That script, an expected failure.
+**Test.** That script; `RestoredSourceScenarioTest#directoryThatAnOfflineSave*`.

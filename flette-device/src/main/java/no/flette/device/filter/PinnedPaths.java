@@ -2,6 +2,7 @@ package no.flette.device.filter;
 
 import static no.flette.core.SmallLists.mapList;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,11 @@ public final class PinnedPaths {
   private final FolderIndex index;
   private final NavigableMap<String, Pin> pinsByPath = new TreeMap<>();
   private final Map<FileId, Pin> pinsByNode = new HashMap<>();
+
+  /**
+   * A pin without nodes follows the deleted directory at its path, but not that one's successor.
+   */
+  private final Map<Pin, List<FileId>> deletedNodesByPin = new HashMap<>();
 
   PinnedPaths(FolderIndex index) {
     this.index = index;
@@ -107,6 +113,10 @@ public final class PinnedPaths {
         pins.add(pin);
       }
     }
+    deletedNodesByPin.keySet().stream()
+        .filter(pin -> listShownPaths(pin).contains(path))
+        .sorted(Comparator.comparing(Pin::path))
+        .forEach(pins::add);
     Pin last = pinsByPath.get(path);
     if (last != null && (listShownPaths(last).isEmpty() || isReplacedByFiles(last))) {
       pins.add(last);
@@ -151,6 +161,10 @@ public final class PinnedPaths {
 
   /** Returns the paths of the pin's nodes or, after a rename, of those that were made from them. */
   private List<String> listShownPaths(Pin pin) {
+    List<FileId> deletedNodes = deletedNodesByPin.get(pin);
+    if (deletedNodes != null) {
+      return Stream.ofNullable(findShownPath(deletedNodes)).toList();
+    }
     String shownPath = findShownPath(pin.nodes());
     if (shownPath != null && staysInPlace(pin, shownPath)) {
       return List.of(shownPath);
@@ -197,10 +211,21 @@ public final class PinnedPaths {
   private void cachePin(Pin pin) {
     pinsByPath.put(pin.path(), pin);
     pin.nodes().forEach(node -> pinsByNode.put(node, pin));
+    if (pin.nodes().isEmpty() && !pin.path().isEmpty()) {
+      List<FileId> deletedNodes =
+          index.getEntry(pin.path()).view().listDirectories().stream()
+              .filter(NodeView::isDerived)
+              .map(NodeView::getId)
+              .toList();
+      if (!deletedNodes.isEmpty()) {
+        deletedNodesByPin.put(pin, deletedNodes);
+      }
+    }
   }
 
   private void deletePin(Pin pin) {
     pinsByPath.remove(pin.path());
+    deletedNodesByPin.remove(pin);
     pin.nodes().forEach(node -> pinsByNode.remove(node, pin));
     index.getOnDemandTable().removePin(pin.path());
   }

@@ -129,8 +129,18 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(alpha.listEntries()).doesNotContainKeys("A", "C", "Z");
   }
 
-  @Test
-  void directoryThatAnOfflineSaveKeepsCanBePinned() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "write B/n.dwg other,            false, Z",
+    "mv Z Y,                         false, Y",
+    "mv Z Y,                         true,  Y",
+    "mv Z B/Y,                       false, B/Y",
+    "mv Z Y; write Z/other.dwg new,  false, Y",
+    "mv A Y,                         false, Z",
+    "rm A,                           false, Z"
+  })
+  void directoryThatAnOfflineSaveKeepsCanBePinned(
+      String commands, boolean isRestarted, String expectedPath) throws IOException {
     beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, 0L)));
     beta.restartProcess();
     HistoryApi.Source time = markFormerTree();
@@ -143,9 +153,16 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
 
     beta.awaitResult(() -> files.pinPath("Z"));
 
-    runCommands("write Z/later.dwg later");
-    assertThat(files.listPins()).containsExactly("Z");
-    assertThat(beta.readAllTexts()).containsOnlyKeys("Z/n.dwg", "Z/later.dwg");
+    if (isRestarted) {
+      beta.restartProcess();
+    }
+    runCommands(commands);
+    beta.restartProcess();
+    runCommands("write " + expectedPath + "/later.dwg later");
+    assertThat(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER).listPins())
+        .containsExactly(expectedPath);
+    assertThat(beta.readAllTexts())
+        .containsOnlyKeys(expectedPath + "/n.dwg", expectedPath + "/later.dwg");
   }
 
   @Test
