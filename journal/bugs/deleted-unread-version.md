@@ -18,9 +18,6 @@ that precedes it is still there, unless the access time proves a read before the
 **Open.** If the lock file is gone again at the second start, nothing shows that one ever existed. A conflict would flag every edit during a stop of a file that a
 colleague has saved since an earlier restart, which the simulator's P2 rejects.
 
-On macOS and Windows, a power loss can also take the record of the install while the daemon is stopped. The recovery of its intent does not renew it for an absent document,
-so a stale save under another name in that stop deletes the unread version. The cause is from reading the code. 4004acb9 had replaced that case by one with a synced index; a reviewer (a model) found that.
-
 "Save As" over an unread version also writes under a lock file without a read, and so conflicts although no earlier version was open. The access time of the replaced file could exclude only
 a document that nobody has read since its install, and that this device has not saved. It was not used: any other document keeps the conflict, and a wrong exclusion would lose a version.
 

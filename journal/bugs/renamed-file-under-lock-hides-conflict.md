@@ -7,8 +7,9 @@ The editor's save replaces it everywhere, with no conflict. The history keeps it
 
 **Cause.** From reading the code: [the fix for new files](new-file-under-lock-hides-conflict.md) is in `LoadedDocuments.beginSwap`. `beginMove` pins nothing at a target that has a lock file.
 
-**Fix.** `beginMove` pins it too. That needs read events, so macOS and Windows are open: there only a swap creates the hard link that keeps the access time.
+**Fix.** `beginMove` pins it too. That needs read events. On macOS and Windows the rename is not applied to such a name: the file is staged and swapped in like a new one,
+which gives it an unread access time and the hard link that keeps it. A link to the renamed file was rejected, since a read under its former name would have counted as a load.
 
-**Cost.** From the code: one listing of the directory for each move to a name that a known lock file matches.
+**Cost.** From the code: one listing of the directory for each move to a name that a known lock file matches. On macOS and Windows, such a file is copied.
 
-**Tests.** The script; `DeletedUnreadVersionScenarioTest#firstSave*RenamedThere`, of which one is the expected failure.
+**Tests.** The script; `DeletedUnreadVersionScenarioTest#firstSave*RenamedThere`, `#renameToALockedName*`. Only the simulator has run the code for macOS and Windows.

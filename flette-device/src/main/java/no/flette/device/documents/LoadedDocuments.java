@@ -98,6 +98,9 @@ public final class LoadedDocuments implements Closeable {
 
   private volatile boolean hasVanishedPaths;
 
+  /** The vanished paths whose next row is that of a recovered install, and shows no new file. */
+  private final Set<String> recoveringPaths = new HashSet<>();
+
   /** The directories of the first scan, if a version has vanished. Any other was moved in later. */
   private final Set<String> initialDirectories = ConcurrentHashMap.newKeySet();
 
@@ -145,6 +148,10 @@ public final class LoadedDocuments implements Closeable {
     Stream.concat(phasesByPath.keySet().stream(), unreadVersions.streamPaths())
         .filter(path -> hasUnreadVersion(path) && unreadVersions.isAbsentDocument(path))
         .forEach(vanishedPaths::add);
+    journal.listIntents().stream()
+        .filter(intent -> intent.next() != null && unreadVersions.isAbsentDocument(intent.path()))
+        .forEach(intent -> recoveringPaths.add(intent.path()));
+    vanishedPaths.addAll(recoveringPaths);
     hasVanishedPaths = !vanishedPaths.isEmpty();
     deletedVersions.resumeVersions(path ->
         unreadVersions.isOverwrittenBeforeBoot(context.index().getDiskPath(path), List.of()));
@@ -160,8 +167,10 @@ public final class LoadedDocuments implements Closeable {
     LocalFile removed = before.getMain();
     String path = after.path();
     if (after.local() != null && !after.local().isRemoved()) {
-      deletedVersions.removePath(path);
-      vanishedPaths.remove(path);
+      if (!recoveringPaths.remove(path)) {
+        deletedVersions.removePath(path);
+        vanishedPaths.remove(path);
+      }
     } else if (after.local() == null
         && removed != null
         && removed.isRemoved()
@@ -325,6 +334,9 @@ public final class LoadedDocuments implements Closeable {
 
   /** Call before the index records the outcome. */
   public void endSwap(Intent intent, boolean isApplied) {
+    if (!isApplied) {
+      recoveringPaths.remove(intent.path());
+    }
     if (isMonitored(intent)) {
       monitor.deliverEvents();
       endChange(intent.path(), isApplied && intent.next() != null);

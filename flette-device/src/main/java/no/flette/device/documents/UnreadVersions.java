@@ -135,7 +135,8 @@ public final class UnreadVersions {
           isRecovery
               ? context.getFileSystem().statPath(version.linkPath()) != null
                   && (!predatesBoot(next.snapshot().stat())
-                      || isOverwrittenBeforeBoot(intent.diskPath(), List.of(previous, next)))
+                      || isOverwrittenBeforeBoot(intent.diskPath(), List.of(previous, next))
+                      || isAbsentDocument(intent.path(), intent.diskPath()))
               : pin != null || wasLocked || links.mayBeRead(intent);
       if (isLinked && !isRecovery) {
         links.createLink(intent);
@@ -155,6 +156,14 @@ public final class UnreadVersions {
         && intent.next() != null
         && isDocument(intent.next())
         && hasOwnLock(intent.diskPath());
+  }
+
+  /**
+   * Returns whether a file that moves to {@code targetDiskPath} must be installed by a swap. Its
+   * own access time may show reads under its former name. Blocking only if a lock file is known.
+   */
+  public boolean needsStagedFile(String targetDiskPath) {
+    return !hasReadEvents && hasOwnLock(targetDiskPath);
   }
 
   /** Returns whether {@code diskPath} has a lock file that belongs to no other file. */
@@ -285,9 +294,13 @@ public final class UnreadVersions {
 
   /** Returns whether {@code path} has one of the lockless types, and no file. Blocking. */
   boolean isAbsentDocument(String path) {
+    return isAbsentDocument(path, context.index().getDiskPath(path));
+  }
+
+  private boolean isAbsentDocument(String path, String diskPath) {
     try {
       return context.locklessTypes().matchesPath(path)
-          && context.getFileSystem().statPath(context.index().getDiskPath(path)) == null;
+          && context.getFileSystem().statPath(diskPath) == null;
     } catch (IOException _) {
       return true; // Only a delete has a consequence, and that needs a successful read.
     }

@@ -11,6 +11,7 @@ import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.documents.OpenDocuments;
+import no.flette.device.documents.UnreadVersions;
 import no.flette.device.index.rows.Snapshot;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
@@ -26,8 +27,11 @@ public final class MoveExecutor {
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
   private final OpenDocuments openDocuments;
+  private final UnreadVersions unreadVersions;
 
-  public MoveExecutor(WorkingCopy workingCopy, OpenDocuments openDocuments) {
+  public MoveExecutor(
+      WorkingCopy workingCopy, OpenDocuments openDocuments, UnreadVersions unreadVersions) {
+    this.unreadVersions = unreadVersions;
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
     this.openDocuments = openDocuments;
@@ -78,7 +82,8 @@ public final class MoveExecutor {
 
   private boolean isHeld(Request request) throws IOException {
     return openDocuments.findReplacementHold(request.sourceDiskPath()).isPresent()
-        || openDocuments.findCreationHold(request.targetDiskPath()).isPresent();
+        || openDocuments.findCreationHold(request.targetDiskPath()).isPresent()
+        || unreadVersions.needsStagedFile(request.targetDiskPath());
   }
 
   /**

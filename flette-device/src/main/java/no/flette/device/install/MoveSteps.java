@@ -131,7 +131,8 @@ public final class MoveSteps {
     MoveExecutor executor =
         new MoveExecutor(
             context.workingCopy(),
-            new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames()));
+            new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames()),
+            loadedDocuments.getUnreadVersions());
     return context
         .retryOnWorker(
             lane,

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import no.flette.testkit.ExpectedFailure;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +134,7 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     "save:a.dwl replace:a.dwg, unread saved",
     "save:a.dwl save:a.dwg read:a.dwg, unread saved",
     "save:a.dwg wait save:a.dwl read:a.dwg, saved",
+    "save:a.dwg save:other.txt, saved saved",
     "replace:a.dwg, saved"
   })
   void staleSaveDuringASecondStopIsAConflict(String script, String expectedTexts)
@@ -174,7 +179,6 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "versions after the stale save")
   void firstSaveWithoutReadEventsConflictsWithAFileThatWasRenamedThere() throws IOException {
     saveOverARenamedFile(FileSystemProfile.MACOS);
   }
@@ -185,6 +189,35 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     runActions("save:a.dwl wait");
     alpha.getDisk().renamePath("draft.dwg", "a.dwg");
     assertBothVersions("wait save:a.dwg wait");
+  }
+
+  /** Beta has written and read the file under its former name, which is no load of a.dwg. */
+  @ParameterizedTest
+  @CsvSource({
+    "draft.dwg,   save:a.dwg,                  unread saved",
+    "draft.dwg,   replace:a.dwg,               unread saved",
+    "Other/a.dwg, save:a.dwg unlock,           unread saved",
+    "draft.dwg,   stop start wait save:a.dwg,  unread saved",
+    "draft.dwg,   read:a.dwg save:a.dwg,       saved",
+    "draft.dwg,   unlock wait save:a.dwg,      saved",
+    "draft.dwg,   unlock,                      unread"
+  })
+  void renameToALockedNameFlagsOnlyAnUnreadSaveUnderThatLock(
+      String sourcePath, String script, String expectedTexts) throws IOException {
+    for (FileSystemProfile profile : List.of(FileSystemProfile.MACOS, FileSystemProfile.WINDOWS)) {
+      startCluster(1, SERVER_COUNT, profile);
+      writeAndSync(beta, sourcePath, "unread");
+      readFirstByte(sourcePath);
+      runActions("save:a.dwl wait");
+      alpha.getDisk().renamePath(sourcePath, "a.dwg");
+      syncAfterDelay();
+      assertThat(beta.listEntries()).containsKey("a.dwg").doesNotContainKey(sourcePath);
+      runActions(script + " wait");
+
+      assertThat(gamma.readAllTexts().values())
+          .as("%s", profile)
+          .containsExactlyInAnyOrder(expectedTexts.split(" ", -1));
+    }
   }
 
   @Test
@@ -271,10 +304,76 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "versions after the stale save")
   void movedDocumentWithoutReadEventsIsProtectedAcrossAReboot() throws IOException {
     startCluster(1, SERVER_COUNT, FileSystemProfile.MACOS);
     assertBothVersionsAfter("stop delete save:other/a.psd reboot start wait");
+  }
+
+  /** The crash precedes the index's record of the install. */
+  @ParameterizedTest
+  @CsvSource({
+    "delete save:other/a.psd start,                  unread saved",
+    "delete save:other/a.psd reboot start,           unread saved",
+    "rename replace reboot start,                    unread saved",
+    "delete start wait save:a.psd,                   unread saved",
+    "rename reboot start,                            unread",
+    "delete reboot start,                            ''",
+    "delete save:b.blend reboot start,               saved",
+    "delete reboot start wait save:b.psd,            saved",
+    "save:b.psd reboot start wait delete,            saved"
+  })
+  void recoveredInstallReturnsOnlyForAStaleSave(String script, String expectedTexts)
+      throws IOException {
+    for (FileSystemProfile profile :
+        List.of(FileSystemProfile.LINUX, FileSystemProfile.MACOS, FileSystemProfile.WINDOWS)) {
+      assertVersionsAfterCrashInInstall(profile, script, expectedTexts);
+    }
+  }
+
+  @Test
+  void rebootEndsTheProtectionOfARecoveredInstall() throws IOException {
+    for (FileSystemProfile profile : List.of(FileSystemProfile.LINUX, FileSystemProfile.MACOS)) {
+      assertVersionsAfterCrashInInstall(profile, "reboot start wait save:a.psd", "saved");
+    }
+  }
+
+  /** The simulated Windows volume has no change times, like FAT. */
+  @Test
+  @ExpectedFailure(messagePart = "versions on WINDOWS")
+  void rebootWithoutChangeTimesEndsTheProtectionOfARecoveredInstall() throws IOException {
+    assertVersionsAfterCrashInInstall(
+        FileSystemProfile.WINDOWS, "reboot start wait save:a.psd", "saved");
+  }
+
+  private void assertVersionsAfterCrashInInstall(
+      FileSystemProfile profile, String script, String expectedTexts) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    writeAndSync(alpha, "a.psd", "loaded");
+    runActions("read wait");
+    AtomicBoolean hasCrashed = new AtomicBoolean();
+    beta.getNode()
+        .setOperationHook((_, _, _) -> {
+          if (hasSize(beta, "a.psd", "unread version".length()) && !hasCrashed.getAndSet(true)) {
+            beta.getNode().crashNode();
+          }
+        });
+    alpha.writeText("a.psd", "unread version");
+    waitUntil(hasCrashed::get);
+    beta.getNode().setOperationHook(OperationHook.NONE);
+    runFor(5);
+    runActions(script + " wait");
+    syncAfterDelay();
+
+    assertThat(
+            String.join(" ", gamma.readAllTexts().values().stream().sorted().toList().reversed()))
+        .as("versions on %s", profile)
+        .isEqualTo(expectedTexts.replace("unread", "unread version"));
+  }
+
+  private static boolean hasSize(SimulatedDevice device, String path, long size)
+      throws IOException {
+    FileStat stat = device.getDisk().statPath(path);
+    return stat != null && stat.size() == size;
   }
 
   @Test

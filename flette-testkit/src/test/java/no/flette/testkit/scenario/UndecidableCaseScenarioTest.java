@@ -199,15 +199,41 @@ class UndecidableCaseScenarioTest extends BaseHistoryScenarioTest {
         new UserHistory(() -> saveAfterUnobservedLock("b.dwl"), "a.dwg=third"));
   }
 
-  private void saveAfterUnobservedLock(String lockPath) throws IOException {
+  private void installAfterUnobservedLock(String lockPath) throws IOException {
     beta.writeText(lockPath, "lock");
     readFile("a.dwg");
     beta.getDisk().deleteFile(lockPath);
     beta.startProcess();
     writeAndSync(alpha, "a.dwg", "second");
+  }
+
+  private void saveAfterUnobservedLock(String lockPath) throws IOException {
+    installAfterUnobservedLock(lockPath);
     writeAndSync(beta, "a.dwl", "lock");
     saveBuffer("a.dwg");
     beta.getDisk().deleteFile("a.dwl");
+  }
+
+  /** The other history previews the drawing, and later exports over it beside another drawing. */
+  @ParameterizedTest
+  @CsvSource({"LINUX", "MACOS", "WINDOWS"})
+  void lockFilesDuringTwoStopsEqualThoseOfAnotherDocument(FileSystemProfile system)
+      throws IOException {
+    profile = system;
+    compareHistories(
+        () -> {
+          writeAndSync(alpha, "a.dwg", "first");
+          beta.getNode().crashNode();
+        },
+        new UserHistory(() -> saveAfterTwoUnobservedLocks("b.dwl"), "a.dwg=third"),
+        new UserHistory(() -> saveAfterTwoUnobservedLocks("a.dwl"), "a.dwg=second", "a.dwg=third"));
+  }
+
+  private void saveAfterTwoUnobservedLocks(String lockPath) throws IOException {
+    installAfterUnobservedLock(lockPath);
+    runFor(10);
+    beta.getNode().crashNode();
+    saveBesideFile(lockPath);
   }
 
   @Test
