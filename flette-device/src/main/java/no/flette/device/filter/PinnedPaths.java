@@ -163,7 +163,8 @@ public final class PinnedPaths {
   private List<String> listShownPaths(Pin pin) {
     List<FileId> deletedNodes = deletedNodesByPin.get(pin);
     if (deletedNodes != null) {
-      return Stream.ofNullable(findShownPath(deletedNodes)).toList();
+      String deletedPath = findShownPath(deletedNodes);
+      return deletedPath == null ? List.of() : List.of(deletedPath);
     }
     String shownPath = findShownPath(pin.nodes());
     if (shownPath != null && staysInPlace(pin, shownPath)) {
