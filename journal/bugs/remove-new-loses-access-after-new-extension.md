@@ -4,13 +4,13 @@
 
 **Symptom.** A file has mode 0640 on one device. A colleague renames its directory, adds `.locked` to its name, and restores the earlier time. It then has 0644 there.
 
-**Cause.** By reading: the new extension ends the node, so the source that the restore names is no longer shown. `FormerAccess` has the rights only under the renamed directory.
+**Cause.** The new extension ends the node, so the source that the restore names is no longer shown. `FormerAccess` has the rights only under the renamed directory.
 
 **A related case.** After a second exchange of two directories and its restore, the pin stayed at the other directory, and one file of 0640 had 0644.
 The directories have two nodes each then, and `Restorations.restoreMovedDirectory` looks only at the first moved one. This has no script.
 
-**Fix.** Open.
+**Fix.** If the former node has ended, the restore names the shown file that was made from it as the source (`MovedFileGuard.addRenamedFile`).
 
-**Cost.** None, since the code is unchanged.
+**Cost.** One index lookup for each deleted file of such a restore. Not measured.
 
-**Test.** `remove_new_loses_access_after_new_extension.py`, an expected failure.
+**Test.** `RestoredSourceScenarioTest#restrictionFollows`, and `remove_new_loses_access_after_new_extension.py` on real permissions.

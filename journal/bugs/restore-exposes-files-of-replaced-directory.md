@@ -4,12 +4,18 @@
 
 **Symptom.** `Current` is owner-only. After `rm -r Current; mv Next Current`, `restore --at` exits with 0, and the former files have mode 0644 in a directory with 0755 on every device.
 
-**Cause.** Not traced. The directory that has the name now is not restricted, although the restored one was.
+**Cause.** The directory that has the name now is not restricted, although the restored one was. If the replacement takes under 1 s, the capture also publishes the new
+directory's mode as a `chmod` of the old one, before the deletes.
 
-**Fix.** The files of a deleted owner-only directory return as owner-only if an open directory has its path (`RestoreIdentityScenarioTest#fileOfAReplacedOwnerOnly*`).
+**Fix.** The files of an owner-only directory that is deleted or elsewhere return as owner-only if an open directory has its path. `FormerAncestors` examines the directories that were above
+the restored path. A deleted one counts if it was owner-only at any time since the restored one, or for a mass delete since 5 s before it.
 
-**Open.** If the replacement took under 1 s, the deletes do not record the directory's restriction. A restore of a single file in it, or of a mass delete, then still misses it (`#singleFileOfAQuickly*`).
+**First repair.** It read the restriction from the restored directory's version and from the chains of the deletes. That missed a restore of a path below the directory,
+by time, version or milestone, and the undo of a mass delete.
 
-**Cost.** Those files stay owner-only until a user opens them. Derived from the code.
+**Wrong guess.** The first record with the lifted flag was taken for the `chmod`. A search also returns unrelated records of the same segments, so a delete dated the lift too late.
 
-**Tests.** The script, and those two scenarios, of which the second is an expected failure.
+**Cost.** Those files stay owner-only until a user opens them, also if a user had opened the directory between the restored time and its delete.
+A restore below a deleted directory reads that directory's history once more. Derived from the code.
+
+**Tests.** The script, `RestoreIdentityScenarioTest#fileOfAReplacedOwnerOnly*` and `#singleFileOfAQuickly*`, and `RestoredAncestorScenarioTest#restoreInto*` and `#undoOfAMassDelete*`.

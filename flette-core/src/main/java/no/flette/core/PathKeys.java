@@ -2,10 +2,12 @@ package no.flette.core;
 
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +85,12 @@ public final class PathKeys {
         return null;
       }
     }
+  }
+
+  /** Returns the directories above {@code path}, nearest first, without the root. */
+  public static List<String> listAncestors(String path) {
+    return Stream.iterate(getParent(path), parent -> !parent.isEmpty(), PathKeys::getParent)
+        .toList();
   }
 
   /** Returns whether {@code path} is {@code directory} or one of its descendants. */

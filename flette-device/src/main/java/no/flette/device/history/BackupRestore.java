@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupChunks;
@@ -33,6 +32,7 @@ public final class BackupRestore {
   private final String path;
   private final HistoryApi.Time time;
   private final RestoreRun run;
+  private final OutputDestination destination;
   private final int maxPagePathCount;
 
   private BackupRestore(
@@ -40,12 +40,14 @@ public final class BackupRestore {
       String path,
       HistoryApi.Time time,
       RestoreRun run,
+      OutputDestination destination,
       int maxPagePathCount) {
     this.maxPagePathCount = maxPagePathCount;
     this.search = search;
     this.path = path;
     this.time = time;
     this.run = run;
+    this.destination = destination;
   }
 
   /** Starts to restore what was at {@code path} at {@code time}. Call on the event loop. */
@@ -78,7 +80,8 @@ public final class BackupRestore {
     if (search.getEndMillis() < time.timeMillis()) {
       run.addWarning("the backup ends at " + Instant.ofEpochMilli(search.getEndMillis()));
     }
-    BackupRestore restore = new BackupRestore(search, path, time, run, maxPagePathCount);
+    BackupRestore restore =
+        new BackupRestore(search, path, time, run, destination, maxPagePathCount);
     BackupMilestones milestones = new BackupMilestones(catalog);
     Milestone archive = milestones.findFinalArchive(time.timeMillis()).orElse(null);
     run.finishAfter(
@@ -101,7 +104,9 @@ public final class BackupRestore {
       throws IOException {
     Scheduler scheduler = environment.scheduler();
     CompletableFuture<MilestoneReader> opened =
-        new BackupMilestones(catalog).openReader(scheduler, milestone.selector(), path);
+        new BackupMilestones(catalog)
+            .openReader(
+                scheduler, milestone.selector(), MilestoneReader.Query.ofSubtreeAndAncestors(path));
     OutputDestination destination = createDestination(environment, catalog, path, output);
     RestoreRun run = new RestoreRun("", scheduler, "", destination, milestone, _ -> {});
     run.listAllSkippedPaths();
@@ -109,7 +114,9 @@ public final class BackupRestore {
         destination
             .requireAbsent()
             .thenCompose(_ -> opened)
-            .thenCompose(reader -> MilestoneAccess.restoreBatches(scheduler, run, reader, path)));
+            .thenCompose(reader ->
+                MilestoneAccess.restoreBatches(
+                    scheduler, run, reader, path, destination::selectPaths)));
     return run;
   }
 
@@ -129,8 +136,9 @@ public final class BackupRestore {
     ArchiveOmissions omissions = new ArchiveOmissions(path, archiveId);
     CompletableFuture<Void> restored = restoreTree(omissions::addPage);
     return Futures.ignoreIoFailure(restored)
-        .thenCompose(
-            _ -> Futures.startOperation(() -> milestones.openReader(scheduler, archiveId, path)))
+        .thenCompose(_ ->
+            Futures.startOperation(() ->
+                milestones.openReader(scheduler, archiveId, MilestoneReader.Query.ofSubtree(path))))
         .thenCompose(reader -> omissions.reportFiles(scheduler, reader, search.getReadDots(), run))
         .thenCompose(_ -> restored);
   }
@@ -145,8 +153,7 @@ public final class BackupRestore {
                     search, scope, time.timeMillis(), null, firstPath, maxPagePathCount),
             versionsByPath -> {
               onPage.accept(versionsByPath);
-              versionsByPath.keySet().removeIf(other -> !PathKeys.isWithin(other, path));
-              return versionsByPath;
+              return destination.selectPaths(versionsByPath);
             })
         .restoreTree(path);
   }

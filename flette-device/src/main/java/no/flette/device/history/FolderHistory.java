@@ -222,9 +222,11 @@ public final class FolderHistory implements HistoryApi {
 
     CompletableFuture<String> readyRoot;
     RestoreRun run;
+    FormerAncestors.Listener onRestrictedAncestors;
 
     if (output == null) {
       run = runs.addRun(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
+      onRestrictedAncestors = guard::addRestrictedAncestors;
       readyRoot =
           awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile())
               .thenCompose(_ -> followDeletedRoot(path, undoneBurst))
@@ -239,7 +241,14 @@ public final class FolderHistory implements HistoryApi {
           new OutputDestination(context.environment(), context.content(), path, output);
       run = runs.addRun(outputDestination, source, _ -> {});
       readyRoot = outputDestination.requireAbsent().thenApply(_ -> path);
+      onRestrictedAncestors =
+          (root, pathsByNode, _) -> {
+            if (!pathsByNode.isEmpty() || tree.hasOwnerOnlyAncestor(root)) {
+              outputDestination.restrictRoot();
+            }
+          };
     }
+    FormerAncestors ancestors = new FormerAncestors(tree, search, onRestrictedAncestors);
     Function<FileScope, CompletableFuture<Void>> restoreFromLog =
         scope ->
             (dot != null || !scope.getRoot().equals(path)
@@ -247,15 +256,21 @@ public final class FolderHistory implements HistoryApi {
                     : completedFuture(null))
                 .thenCompose(_ ->
                     dot != null
-                        ? restoreVersion(run, guard, scope, dot, output == null)
+                        ? restoreVersion(run, guard, ancestors, scope, dot, output == null)
                         : restoreTime(
-                            run, guard, scope, (Time) source, undoneBurst, output == null));
+                            run,
+                            guard,
+                            ancestors,
+                            scope,
+                            (Time) source,
+                            undoneBurst,
+                            output == null));
 
     run.finishAfter(
         readyRoot
             .thenCompose(root ->
                 source instanceof MilestoneName milestone
-                    ? restoreMilestone(run, guard, path, milestone)
+                    ? restoreMilestone(run, guard, ancestors, path, milestone)
                     : movedFiles.createScope(root).thenCompose(restoreFromLog))
             .thenCompose(_ ->
                 remover == null
@@ -398,7 +413,11 @@ public final class FolderHistory implements HistoryApi {
 
   /** A deleted ancestor gets the permissions that it has in the milestone. */
   private CompletableFuture<Void> restoreMilestone(
-      RestoreRun run, RestoreGuard guard, String path, MilestoneName source) {
+      RestoreRun run,
+      RestoreGuard guard,
+      FormerAncestors ancestors,
+      String path,
+      MilestoneName source) {
     guard.ignoreIdentities();
     List<String> deletedAncestors =
         Stream.iterate(
@@ -423,7 +442,8 @@ public final class FolderHistory implements HistoryApi {
           return !source.removesNewPaths() || PathKeys.isWithin(path, milestone.path())
               ? movedFiles
                   .createScope(path)
-                  .thenCompose(scope -> readFormerPaths(guard, scope, milestone.timeMillis(), ""))
+                  .thenCompose(
+                      scope -> readFormerPaths(guard, ancestors, scope, milestone.timeMillis(), ""))
               : failedFuture(
                   new IOException(
                       "the milestone has only '%s', so new paths can be removed only there"
@@ -436,15 +456,23 @@ public final class FolderHistory implements HistoryApi {
    * since.
    */
   private CompletableFuture<Void> readFormerPaths(
-      RestoreGuard guard, FileScope scope, long timeMillis, String firstPath) {
+      RestoreGuard guard,
+      FormerAncestors ancestors,
+      FileScope scope,
+      long timeMillis,
+      String firstPath) {
     FileLifetimes modes = FileLifetimes.ofModes(tree);
     return PointInTime.readPage(search, scope, timeMillis, null, modes, firstPath, maxPagePathCount)
+        .thenCompose(page ->
+            ancestors
+                .readModes(scope.getRoot(), page.ancestorPathsByNode(), timeMillis)
+                .thenApply(_ -> page))
         .thenCompose(page -> {
           guard.addMilestonePage(page, timeMillis, modes);
           String nextPath = page.nextPath();
           return nextPath == null
               ? completedFuture(null)
-              : readFormerPaths(guard, scope, timeMillis, nextPath);
+              : readFormerPaths(guard, ancestors, scope, timeMillis, nextPath);
         });
   }
 
@@ -478,7 +506,12 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private CompletableFuture<Void> restoreVersion(
-      RestoreRun run, RestoreGuard guard, FileScope scope, Dot dot, boolean isWorkingCopy) {
+      RestoreRun run,
+      RestoreGuard guard,
+      FormerAncestors ancestors,
+      FileScope scope,
+      Dot dot,
+      boolean isWorkingCopy) {
     guard.markVersionChosen();
     String path = scope.getRoot();
     return RecentChanges.findChange(search, scope, dot)
@@ -531,28 +564,36 @@ public final class FolderHistory implements HistoryApi {
                   ? lifetimes.readChanges(
                       search, isAtRoot ? scope : new FileScope(change.getHomePath()))
                   : completedFuture(null);
-          return isRead.thenCompose(_ ->
-              isAtRoot
-                      || lifetimes.findCurrentPath(change).equals(path)
-                      || tree.resolveChain(change.record().chain()).equals(path)
-                  ? run.restorePaths(
-                      new TreeMap<>(
-                          Map.of(
-                              path,
-                              List.of(
-                                  tree.isOwnerOnly(id) || lifetimes.isOwnerOnly(id)
-                                      ? RestoreGuard.restrictVersion(version)
-                                      : version))))
-                  : failedFuture(
-                      new IOException(
-                          "'%s' has no retained version %s; that belongs to '%s'"
-                              .formatted(path, dot, change.getPath()))));
+          // A file that is still at its path keeps the mode that it has there.
+          Map<FileId, String> ancestorPaths =
+              isWorkingCopy && path.equals(presentPath)
+                  ? Map.of()
+                  : FormerAncestors.getPathsByNode(change.record().chain());
+          return isRead
+              .thenCompose(_ -> ancestors.readModes(path, ancestorPaths, version.timeMillis()))
+              .thenCompose(_ ->
+                  isAtRoot
+                          || lifetimes.findCurrentPath(change).equals(path)
+                          || tree.resolveChain(change.record().chain()).equals(path)
+                      ? run.restorePaths(
+                          new TreeMap<>(
+                              Map.of(
+                                  path,
+                                  List.of(
+                                      tree.isOwnerOnly(id) || lifetimes.isOwnerOnly(id)
+                                          ? RestoreGuard.restrictVersion(version)
+                                          : version))))
+                      : failedFuture(
+                          new IOException(
+                              "'%s' has no retained version %s; that belongs to '%s'"
+                                  .formatted(path, dot, change.getPath()))));
         });
   }
 
   private CompletableFuture<Void> restoreTime(
       RestoreRun run,
       RestoreGuard guard,
+      FormerAncestors ancestors,
       FileScope scope,
       Time time,
       PointInTime.@Nullable DeleteBurst undoneBurst,
@@ -570,6 +611,9 @@ public final class FolderHistory implements HistoryApi {
     }
     guard.setLifetimes(lifetimes);
     guard.setRestoredMillis(time.timeMillis());
+    // The time of a mass delete follows the chmod that the replacement of a directory publishes.
+    long restrictedSinceMillis =
+        time.timeMillis() - (undoneBurst == null ? 0 : DeleteGroup.MAX_GAP_MILLIS);
     Function<String, CompletableFuture<PointInTime.Page>> readPage =
         firstPath ->
             PointInTime.readPage(
@@ -580,9 +624,11 @@ public final class FolderHistory implements HistoryApi {
                     lifetimes,
                     firstPath,
                     maxPagePathCount)
-                .thenApply(page -> {
+                .thenCompose(page -> {
                   page.outsidePathsByFile().forEach(guard::keepFile);
-                  return page;
+                  return ancestors
+                      .readModes(path, page.ancestorPathsByNode(), restrictedSinceMillis)
+                      .thenApply(_ -> page);
                 });
     if (lifetimes == null || guard.removesNewPaths()) {
       return new PagedRestore(run, time, readPage, versionsByPath -> versionsByPath)

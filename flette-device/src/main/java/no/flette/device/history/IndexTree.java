@@ -44,6 +44,20 @@ record IndexTree(FolderIndex index) implements CurrentTree {
         .toList();
   }
 
+  /** Returns a shown file that was made from {@code id}, if any. */
+  @Nullable StoredNode findShownSuccessor(FileId id) {
+    return index.listDependents(id).stream()
+        .flatMap(dependent -> Stream.ofNullable(findShownNode(dependent)))
+        .filter(dependent -> !dependent.state().isDirectory())
+        .findFirst()
+        .orElse(null);
+  }
+
+  boolean hasOwnerOnlyAncestor(String path) {
+    return PathKeys.listAncestors(path).stream()
+        .anyMatch(ancestor -> index.getEntry(ancestor).view().getPermissions().isOwnerOnly());
+  }
+
   boolean isOwnerOnly(FileId id) {
     StoredNode node = findShownNode(id);
     NodeView view = node == null ? null : index.getEntry(node.path()).view().findNode(node.id());

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
@@ -94,8 +95,14 @@ public final class MilestoneAccess {
     run.finishAfter(
         destination
             .requireAbsent()
-            .thenCompose(
-                _ -> restorePaths(run, source, path, List.of(), _ -> completedFuture(null))));
+            .thenCompose(_ ->
+                openReader(
+                    source.selector(),
+                    MilestoneReader.Query.ofSubtreeAndAncestors(path),
+                    _ -> completedFuture(null)))
+            .thenCompose(reader ->
+                restoreBatches(
+                    environment.scheduler(), run, reader, path, destination::selectPaths)));
     return run;
   }
 
@@ -119,12 +126,17 @@ public final class MilestoneAccess {
       List<String> ancestors,
       Function<Milestone, CompletableFuture<Void>> prepare) {
     return openReader(source.selector(), new MilestoneReader.Query(path, ancestors, ""), prepare)
-        .thenCompose(reader -> restoreBatches(environment.scheduler(), run, reader, path));
+        .thenCompose(reader ->
+            restoreBatches(environment.scheduler(), run, reader, path, UnaryOperator.identity()));
   }
 
   /** Fails, and restores nothing, if {@code reader} has nothing at or below {@code path}. */
   static CompletableFuture<Void> restoreBatches(
-      Scheduler scheduler, RestoreRun run, MilestoneReader reader, String path) {
+      Scheduler scheduler,
+      RestoreRun run,
+      MilestoneReader reader,
+      String path,
+      UnaryOperator<NavigableMap<String, List<Version>>> mapPaths) {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
     reader.setIgnoredPathListener(run::keepPath);
     return AsyncLoop.repeatStep(
@@ -141,7 +153,7 @@ public final class MilestoneAccess {
                   }
                   versionsByPath.putAll(batch);
                   return PathKeys.isWithin(batch.lastKey(), path)
-                      ? run.restorePaths(versionsByPath).thenApply(_ -> true)
+                      ? run.restorePaths(mapPaths.apply(versionsByPath)).thenApply(_ -> true)
                       : completedFuture(true);
                 }));
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import no.flette.core.Dot;
 import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
@@ -51,6 +52,9 @@ final class MovedFileGuard {
   /** The files that have moved since a milestone, by their paths in it. */
   private final Map<String, FileId> movedNodesByFormerPath = new HashMap<>();
 
+  /** For each former version whose node has ended, the file that a rename has made from that. */
+  private final Map<Dot, FileId> successorsByVersion = new HashMap<>();
+
   /** The directories that have moved since the restored time, by their paths at that time. */
   private final Map<String, List<FileId>> movedDirectoriesByFormerPath = new HashMap<>();
 
@@ -80,6 +84,7 @@ final class MovedFileGuard {
     page.versionsByPath()
         .forEach((formerPath, versions) -> {
           addMovedDirectories(formerPath, versions);
+          addRenamedFile(formerPath, versions);
           for (Version version : versions) {
             String path = tree.findPath(version.node());
             if (path != null
@@ -93,9 +98,23 @@ final class MovedFileGuard {
         });
   }
 
-  /** Returns a milestone's {@code version} with its moved file's node, whose rights it inherits. */
+  /** A rename that changes the extension ends the node, and names it as the new one's source. */
+  private void addRenamedFile(String formerPath, List<Version> versions) {
+    for (Version version : versions) {
+      StoredNode successor =
+          version.item() instanceof Item.File && tree.findPath(version.node()) == null
+              ? tree.findShownSuccessor(version.node())
+              : null;
+      if (successor != null && !successor.path().equals(formerPath)) {
+        successorsByVersion.put(version.dot(), successor.id());
+      }
+    }
+  }
+
+  /** Returns {@code version} with the present node of its moved file, whose rights it inherits. */
   Version attachMovedNode(String formerPath, Version version) {
-    FileId node = movedNodesByFormerPath.get(formerPath);
+    FileId node =
+        successorsByVersion.getOrDefault(version.dot(), movedNodesByFormerPath.get(formerPath));
     if (node == null && !hasCompleteHistory) {
       node = tree.listMovedNodes(formerPath, false).stream().findFirst().orElse(null);
     }
@@ -132,6 +151,7 @@ final class MovedFileGuard {
   void addPendingPath(String formerPath, List<Version> versions) {
     if (!isMilestone) {
       addMovedDirectories(formerPath, versions);
+      addRenamedFile(formerPath, versions);
     }
     List<Version> live = tree.listVersions(formerPath);
     for (Version version : versions) {

@@ -6,12 +6,14 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import no.flette.core.Content;
+import no.flette.core.FileId;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
@@ -23,6 +25,7 @@ import no.flette.device.work.BatchQueue;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FileTransfer;
 import no.flette.grid.content.FolderContent;
+import no.flette.grid.history.PointInTime;
 import no.flette.platform.Environment;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -60,6 +63,8 @@ final class OutputDestination implements Destination {
   /** Without an exclusive rename, as on exFAT, a name is checked and then taken in two steps. */
   private final Object nameLock = new Object();
 
+  private boolean isRootRestricted;
+
   /** Maps the folder path {@code root} to {@code output}. */
   OutputDestination(
       Environment environment, FolderContent content, String root, HistoryApi.Output output) {
@@ -85,6 +90,40 @@ final class OutputDestination implements Destination {
             throw new IOException("the output " + outputName + " exists and is not overwritten");
           }
         });
+  }
+
+  /** Makes the output owner-only, because a directory above the root is. Call before any write. */
+  void restrictRoot() {
+    isRootRestricted = true;
+  }
+
+  /**
+   * Removes the paths outside the root from {@code versionsByPath}, and returns that. An owner-only
+   * directory above the root restricts the output.
+   */
+  NavigableMap<String, List<Version>> selectPaths(
+      NavigableMap<String, List<Version>> versionsByPath) {
+    if (PathKeys.listAncestors(root).stream()
+        .flatMap(path -> versionsByPath.getOrDefault(path, List.of()).stream())
+        .anyMatch(version ->
+            version.item() instanceof Item.Directory directory
+                && directory.permissions().isOwnerOnly())) {
+      restrictRoot();
+    }
+    versionsByPath.keySet().removeIf(path -> !PathKeys.isWithin(path, root));
+    return versionsByPath;
+  }
+
+  @Override
+  public Version applyRestriction(String path, Version version) {
+    return isRootRestricted && path.equals(root) ? RestoreGuard.restrictVersion(version) : version;
+  }
+
+  @Override
+  public @Nullable Version findRestrictedDirectory(String path) {
+    return isRootRestricted && path.equals(outputName)
+        ? PointInTime.createRestrictedDirectory(FileId.ofLegacyDirectory(root), "")
+        : null;
   }
 
   @Override

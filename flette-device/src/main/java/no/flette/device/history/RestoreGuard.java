@@ -52,8 +52,10 @@ final class RestoreGuard {
   /** The paths of a milestone whose entries have become owner-only since. */
   private final Set<String> restrictedPaths = new HashSet<>();
 
-  /** The deleted directories above a milestone's root whose permissions are unknown. */
-  private final Set<String> unknownAncestors = new HashSet<>();
+  /** The deleted directories above the root that were owner-only, or whose modes are unknown. */
+  private final Set<String> restrictedAncestorPaths = new HashSet<>();
+
+  private final Set<FileId> restrictedAncestors = new HashSet<>();
 
   /** The owner-only directories whose paths open ones have taken. They precede their entries. */
   private final Set<String> replacedPrivatePaths = new HashSet<>();
@@ -61,6 +63,7 @@ final class RestoreGuard {
   private final FileLifetimes ancestors;
   private @Nullable FileLifetimes lifetimes;
   private long restoredMillis = Long.MIN_VALUE;
+  private long restrictedSinceMillis = Long.MAX_VALUE;
   private boolean isVersionChosen;
   private boolean ignoresIdentities;
 
@@ -122,7 +125,34 @@ final class RestoreGuard {
 
   /** Makes {@code directory} owner-only, and returns true, unless the history has its modes. */
   boolean restrictIfUnknown(String directory) {
-    return ancestors.findDirectoryVersion(directory).isEmpty() && unknownAncestors.add(directory);
+    return ancestors.findDirectoryVersion(directory).isEmpty()
+        && restrictedAncestorPaths.add(directory);
+  }
+
+  /**
+   * Keeps what returns below {@code root} restricted, although the owner-only directories {@code
+   * pathsByNode} that were above it are deleted or elsewhere.
+   *
+   * @param sinceMillis a deleted directory counts as owner-only if it was so since this time
+   */
+  void addRestrictedAncestors(String root, Map<FileId, String> pathsByNode, long sinceMillis) {
+    restrictedSinceMillis = sinceMillis;
+    restrictedAncestors.addAll(pathsByNode.keySet());
+    for (String path : PathKeys.listAncestors(root)) {
+      if (!pathsByNode.containsValue(path)) {
+        continue;
+      }
+      if (isOpenDirectory(path)) {
+        replacedPrivatePaths.add(path);
+      } else if (!context.index().getEntry(path).isLive()) {
+        restrictedAncestorPaths.add(path);
+      }
+    }
+  }
+
+  private boolean wasOwnerOnly(FileId directory) {
+    return restrictedAncestors.contains(directory)
+        || (lifetimes != null && lifetimes.wasOwnerOnlySince(directory, restrictedSinceMillis));
   }
 
   /** Only a chmod lifts a restriction, also that of an entry which has moved or is deleted. */
@@ -142,7 +172,8 @@ final class RestoreGuard {
                 || PathKeys.findAncestor(PathKeys.getParent(path), replacedPrivatePaths::contains)
                     != null
                 || (lifetimes != null
-                    && lifetimes.hasLostRestrictedAncestor(node, path, this::isOpenDirectory))
+                    && lifetimes.hasLostRestrictedAncestor(
+                        node, path, this::wasOwnerOnly, this::isOpenDirectory))
                 || (tree.findPath(node) == null
                     && snapshot.hasRestrictedSuccessor(version, restoredMillis)))
             && tree.listVersions(path).stream().noneMatch(version::hasContentOf);
@@ -198,7 +229,7 @@ final class RestoreGuard {
 
   /** Returns the last version of the deleted directory at {@code path}, if that was owner-only. */
   @Nullable Version findRestrictedDirectory(String path) {
-    if (unknownAncestors.contains(path)) {
+    if (restrictedAncestorPaths.contains(path)) {
       return PointInTime.createRestrictedDirectory(
           FileId.ofLegacyDirectory(path), context.deviceName());
     }

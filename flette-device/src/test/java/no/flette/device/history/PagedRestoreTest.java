@@ -67,10 +67,12 @@ class PagedRestoreTest {
                             Map.of("Private", List.of(link), "Private/moved", List.of(link))),
                         Map.of(),
                         Map.of(),
+                        Map.of(),
                         "Private",
                         List.of())
                     : new PointInTime.Page(
                         new TreeMap<>(Map.of("Private", List.of(directory))),
+                        Map.of(),
                         Map.of(),
                         Map.of(),
                         null,

@@ -97,15 +97,15 @@ public record BackupMilestones(BackupCatalog catalog) {
     return Milestone.describeMilestone(copy.pages().checkpoint(), copy.label(), null, null);
   }
 
-  /** Opens the subtree at {@code path} of the milestone with the name or ID {@code selector}. */
+  /** Opens the paths of {@code query} in the milestone with the name or ID {@code selector}. */
   public CompletableFuture<MilestoneReader> openReader(
-      Scheduler scheduler, String selector, String path) throws IOException {
+      Scheduler scheduler, String selector, MilestoneReader.Query query) throws IOException {
     Map<Milestone, BackupCatalog.MilestoneCopy> copies = new LinkedHashMap<>();
     for (BackupCatalog.MilestoneCopy copy : catalog.milestonesById.values()) {
       copies.put(describeCopy(copy), copy);
     }
     List<Milestone> candidates =
-        copies.keySet().stream().filter(milestone -> milestone.overlapsPath(path)).toList();
+        copies.keySet().stream().filter(milestone -> milestone.overlapsPath(query.root())).toList();
     BackupCatalog.MilestoneCopy selected;
     try {
       selected =
@@ -120,9 +120,6 @@ public record BackupMilestones(BackupCatalog catalog) {
     return reader
         .readHeader(selected.pages())
         .thenApply(parsed ->
-            new MilestoneReader(
-                selected.label(),
-                MilestoneReader.Query.ofSubtree(path),
-                index -> reader.readPage(parsed, index)));
+            new MilestoneReader(selected.label(), query, index -> reader.readPage(parsed, index)));
   }
 }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import no.flette.core.Chain;
 import no.flette.core.Change;
 import no.flette.core.CheckpointEntry;
@@ -70,6 +71,10 @@ public final class FileLifetimes {
   private final Map<FileId, Version> newestVersionsByDirectory = new HashMap<>();
 
   private final Map<FileId, ModeCounts> modesByNode = new HashMap<>();
+
+  /** For each node that was owner-only, the time of the last chmod that left it open. */
+  private final Map<FileId, Long> openingMillisByNode = new HashMap<>();
+
   private final Set<FileId> legacyMovedNodes = new HashSet<>();
   private final Map<FileId, Set<String>> sourcePathsByDirectory = new HashMap<>();
 
@@ -139,14 +144,27 @@ public final class FileLifetimes {
     return modesByNode.getOrDefault(id, ModeCounts.ZERO).getPermissions().isOwnerOnly();
   }
 
+  /**
+   * Returns whether the directory {@code id} was owner-only at any time since {@code timeMillis}.
+   * Its replacement by an open directory is published as a chmod, which precedes the deletes.
+   */
+  public boolean wasOwnerOnlySince(FileId id, long timeMillis) {
+    return getDirectoryModes(id).getPermissions().isOwnerOnly()
+        || Stream.of(id, getModeNode(id))
+            .anyMatch(node -> openingMillisByNode.getOrDefault(node, Long.MIN_VALUE) > timeMillis);
+  }
+
   public List<FileId> listOwnerOnlyNodes() {
     return modesByNode.keySet().stream().filter(this::isOwnerOnly).toList();
   }
 
-  /** The later records of a directory of log format 2 have the ID of its path. */
   private ModeCounts getDirectoryModes(FileId id) {
-    FileId laterId = id.hasCreationDot() ? FileId.ofLegacyDirectory(id.homePath()) : id;
-    return modesByNode.getOrDefault(laterId, modesByNode.getOrDefault(id, ModeCounts.ZERO));
+    return modesByNode.getOrDefault(getModeNode(id), modesByNode.getOrDefault(id, ModeCounts.ZERO));
+  }
+
+  /** The later records of a directory of log format 2 have the ID of its path. */
+  private static FileId getModeNode(FileId directory) {
+    return directory.hasCreationDot() ? FileId.ofLegacyDirectory(directory.homePath()) : directory;
   }
 
   /** Returns the path of each deleted file in the directory that held it, wherever that is now. */
@@ -211,15 +229,18 @@ public final class FileLifetimes {
   /**
    * Returns whether the deleted file {@code id} was in an owner-only directory that is deleted too,
    * and whose path above {@code path} satisfies {@code isOpenDirectory}.
+   *
+   * @param wasOwnerOnly selects further directories, whose restriction the delete does not record
    */
   public boolean hasLostRestrictedAncestor(
-      FileId id, String path, Predicate<String> isOpenDirectory) {
+      FileId id, String path, Predicate<FileId> wasOwnerOnly, Predicate<String> isOpenDirectory) {
     Delete delete = tree.findPath(id) == null ? deletesByFile.get(id) : null;
     String directory = PathKeys.getParent(path);
     for (Chain chain = delete == null ? null : delete.chain().parent();
         chain != null && !directory.isEmpty();
         chain = chain.parent(), directory = PathKeys.getParent(directory)) {
-      if (chain.link().modes().getPermissions().isOwnerOnly()
+      if ((chain.link().modes().getPermissions().isOwnerOnly()
+              || wasOwnerOnly.test(chain.getNode()))
           && tree.findPath(chain.getNode()) == null
           && isOpenDirectory.test(directory)) {
         return true;
@@ -376,6 +397,10 @@ public final class FileLifetimes {
     ModeCounts modes = change.record().chain().link().modes();
     if (modes.ownerOnlyCount() > 0) {
       modesByNode.merge(id, modes, ModeCounts::mergeCounts);
+      if (!modes.getPermissions().isOwnerOnly()
+          && change.record().change() instanceof Change.Attribute) {
+        openingMillisByNode.merge(id, change.record().timeMillis(), Math::max);
+      }
     }
     if (hasOnlyModes) {
       return;

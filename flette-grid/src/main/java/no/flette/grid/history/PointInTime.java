@@ -57,6 +57,7 @@ public final class PointInTime implements LogSearch.Visitor {
    * @param impliedVersionsByPath a version for each owner-only directory that only these files
    *     imply
    * @param outsidePathsByFile the files that were elsewhere, and moved to the root later
+   * @param ancestorPathsByNode the directories that were above the root
    * @param nextPath the first home path of the next page; null in the last page
    * @param problems the reasons why the page may be incomplete
    */
@@ -64,6 +65,7 @@ public final class PointInTime implements LogSearch.Visitor {
       NavigableMap<String, List<Version>> versionsByPath,
       Map<String, Version> impliedVersionsByPath,
       Map<FileId, String> outsidePathsByFile,
+      Map<FileId, String> ancestorPathsByNode,
       @Nullable String nextPath,
       List<String> problems) {
     /** Adds the implied versions to {@link #versionsByPath}, and returns that. Call once. */
@@ -485,8 +487,19 @@ public final class PointInTime implements LogSearch.Visitor {
         versionsByPath,
         createImpliedVersions(tree, formerRoot, versionsByPath),
         outsidePathsByFile,
+        getAncestorPaths(tree, formerRoot),
         nextPath,
         problems);
+  }
+
+  private static Map<FileId, String> getAncestorPaths(TreeProjection tree, String root) {
+    Map<FileId, String> pathsByNode = new HashMap<>();
+    for (String path : PathKeys.listAncestors(root)) {
+      tree.getView(path, DotSet.EMPTY)
+          .listDirectories()
+          .forEach(node -> pathsByNode.put(node.getId(), path));
+    }
+    return pathsByNode;
   }
 
   /** A directory that only its descendants imply has permissions, but no version to carry them. */

@@ -39,6 +39,10 @@ public final class MilestoneReader {
       return new Query(root, List.of(), "");
     }
 
+    public static Query ofSubtreeAndAncestors(String root) {
+      return new Query(root, PathKeys.listAncestors(root), "");
+    }
+
     private boolean containsPath(String path) {
       return (PathKeys.isWithin(path, root) || extraPaths.contains(path))
           && INDEX_ORDER.compare(path, afterPath) > 0;

@@ -43,6 +43,7 @@ class StateWindowsTest {
         new TreeMap<>(Map.of("c", List.of(version))),
         Map.of(),
         Map.of(),
+        Map.of(),
         isFirst ? "z" : null,
         List.of());
   }

@@ -15,7 +15,6 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -112,7 +111,6 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "owner-only flag")
   void singleFileOfAQuicklyReplacedOwnerOnlyDirectoryReturnsOwnerOnly() throws IOException {
     fileOfAReplacedOwnerOnlyDirectoryReturnsOwnerOnly(
         "rm Current && mv Next Current", "Current/salaries", "Current/salaries");
