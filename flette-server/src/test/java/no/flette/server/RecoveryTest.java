@@ -22,6 +22,8 @@ import no.flette.grid.proto.Response;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryTest {
   @Test
@@ -74,6 +76,38 @@ class RecoveryTest {
     grid.runForSeconds(60);
 
     assertThat(listRange(0, 7)).allMatch(number -> grid.getServer(number).isRecovering());
+  }
+
+  @ParameterizedTest(name = "{0} servers, {1} rolled back, {2} wiped")
+  @CsvSource({"10, 1, 2", "10, 1, 3", "10, 1, 7", "10, 2, 1", "14, 1, 1", "14, 1, 3"})
+  void rolledBackAndWipedServersWaitForAHolder(int serverCount, int rolledBackCount, int wipedCount)
+      throws IOException {
+    TestGrid grid = TestGrid.startGrid(serverCount, CONFIG);
+    grid.writeSegment(1000, FIRST_TEN);
+    grid.runForSeconds(5); // Each server has then seen its peers intact, so none counts as new.
+    List<SimulatedNode.Snapshot> snapshots =
+        listRange(0, rolledBackCount).stream()
+            .map(number -> grid.getNode(number).takeSnapshot())
+            .toList();
+    TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
+    int damagedCount = rolledBackCount + wipedCount;
+    grid.crashServers(listRange(0, serverCount));
+    listRange(0, rolledBackCount)
+        .forEach(number -> grid.getNode(number).restoreSnapshot(snapshots.get(number)));
+
+    grid.startServers(listRange(0, rolledBackCount));
+    grid.wipeAndStartServers(listRange(rolledBackCount, damagedCount));
+    grid.startServers(listRange(10, serverCount));
+    grid.runForSeconds(60);
+
+    assertThat(listRange(0, damagedCount))
+        .allMatch(number -> grid.getServer(number).isRecovering());
+
+    grid.startServers(List.of(8, 9));
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 10);
+    grid.world.awaitResult(grid.reader.sendBarrier(0));
+    grid.awaitRecovery(listRange(0, damagedCount));
+    assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
   }
 
   @Test

@@ -28,6 +28,7 @@ public final class Recovery {
   private final Peers peers;
   private final ShareStore store;
   private final WriteOffs writeOffs;
+  private final boolean wasNew;
   private final Map<Integer, Evidence> evidence = new TreeMap<>();
   private final Map<Integer, ServerSet> writeOffsByPeer = new TreeMap<>();
   private final Map<Integer, List<Integer>> newServersByPeer = new TreeMap<>();
@@ -41,6 +42,8 @@ public final class Recovery {
     this.peers = peers;
     this.store = store;
     this.writeOffs = writeOffs;
+    wasNew =
+        !store.getRepairProgress().isIntact() || store.getCommits().getHead().getSequence() == 0;
   }
 
   public boolean isRecovering() {
@@ -152,17 +155,19 @@ public final class Recovery {
         !isConnecting && evidenceByPeer.keySet().containsAll(peers.listReachable());
     return RecoveryRule.isCaughtUp(
             numbers.size(),
-            evidenceByPeer.entrySet().stream().map(this::adjustEvidence).toList(),
+            adjustEvidence(peers.getSelfNumber(), new Evidence(isRecovering, isIntact(), wasNew)),
+            evidenceByPeer.entrySet().stream()
+                .map(entry -> adjustEvidence(entry.getKey(), entry.getValue()))
+                .toList(),
             isExhaustive)
         || (isExhaustive && new QuorumRule(new ServerSet(numbers)).areOthersWrittenOff(answers));
   }
 
-  /** A peer that has only just joined has lost nothing, unlike a wiped one. */
-  private Evidence adjustEvidence(Map.Entry<Integer, Evidence> entry) {
-    Evidence reported = entry.getValue();
+  /** A server that has only just joined has lost nothing, unlike a wiped one. */
+  private Evidence adjustEvidence(int number, Evidence reported) {
     boolean hasJoined =
         newServersByPeer.size() >= ReedSolomon.FRAGMENT_COUNT
-            && newServersByPeer.values().stream().allMatch(list -> list.contains(entry.getKey()));
+            && newServersByPeer.values().stream().allMatch(list -> list.contains(number));
     return new Evidence(
         reported.isRecovering(), reported.isIntact() || hasJoined, reported.wasNew());
   }
