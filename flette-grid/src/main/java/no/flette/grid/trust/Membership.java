@@ -431,6 +431,16 @@ public final class Membership {
     return result;
   }
 
+  /** Returns the facts of the statements that neither are in {@code view} nor settle one of it. */
+  List<Fact> listFactsUnseenBy(Membership view) {
+    Set<Long> seenIds = new HashSet<>(view.listStatementIds());
+    return statements.values().stream()
+        .filter(entry -> !seenIds.contains(entry.getId()))
+        .filter(entry -> !seenIds.contains(entry.statement().getOfflineStatementId()))
+        .flatMap(entry -> entry.statement().getFactsList().stream())
+        .toList();
+  }
+
   private RetirementFact getRetirement(FolderId folder) {
     FolderFacts facts = index.folders.get(folder.value());
     return facts == null ? RetirementFact.getDefaultInstance() : facts.retirement;

@@ -334,6 +334,10 @@ public final class MembershipEdit {
     return base.mergeStatements(signStatements());
   }
 
+  Membership getBase() {
+    return base;
+  }
+
   /** Returns the base's facts with the changes so far. */
   FactIndex getIndex() {
     return index;

@@ -1,14 +1,17 @@
 package no.flette.grid.trust;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import no.flette.grid.FolderId;
 import no.flette.grid.proto.DeviceFact;
 import no.flette.grid.proto.Fact;
 import no.flette.grid.proto.FolderFact;
 import no.flette.grid.proto.GrantFact;
 import no.flette.grid.proto.GrantFact.Access;
+import no.flette.grid.proto.MilestoneReleaseFact;
 import no.flette.grid.proto.RetirementFact;
 import no.flette.grid.proto.ServerFact;
 import no.flette.grid.proto.Signed;
@@ -18,13 +21,15 @@ import no.flette.platform.net.Fingerprint;
 
 /**
  * Repeats a statement that was signed offline on the newest membership. An end of access always
- * applies. Any other fact applies only if its subject is as the signer saw it.
+ * applies. Any other fact applies only if its subject is as the signer saw it, and no concurrent
+ * change of it was undone.
  */
 public final class StatementRebase {
   private final Administrator administrator;
   private final MembershipEdit edit;
   private final FactIndex current;
   private final FactIndex seen;
+  private final List<Fact> concurrentFacts;
 
   /** {@code signerView} is the membership on which the statement was signed. */
   public StatementRebase(Administrator administrator, MembershipEdit edit, Membership signerView) {
@@ -32,6 +37,7 @@ public final class StatementRebase {
     this.edit = edit;
     current = edit.getIndex();
     seen = signerView.buildIndex();
+    concurrentFacts = edit.getBase().listFactsUnseenBy(signerView);
   }
 
   /**
@@ -48,7 +54,7 @@ public final class StatementRebase {
         case FOLDER -> rebaseFolder(fact.getFolder());
         case GRANT -> rebaseGrant(fact.getGrant());
         case RETIREMENT -> rebaseRetirement(fact.getRetirement());
-        case MILESTONE_RELEASE -> edit.addFact(fact.toBuilder());
+        case MILESTONE_RELEASE -> rebaseRelease(fact.getMilestoneRelease());
         case EPOCH -> rebaseEpoch(fact.getEpoch().getFolderId());
         case ADMINISTRATOR_FINGERPRINT -> edit.addAdministrator();
         case KEY, BODY_NOT_SET -> {} // Each grant and rotation wraps its own keys.
@@ -64,7 +70,9 @@ public final class StatementRebase {
     if (fact.equals(present)) {
       return;
     }
-    if (!Objects.equals(present, seen.servers.get(key))) {
+    if (!Objects.equals(present, seen.servers.get(key))
+        || hasConcurrentFact(
+            other -> other.getServer().getFingerprint().equals(fact.getFingerprint()))) {
       throw new IOException(
           "server %d at %s was changed or enrolled elsewhere, or is not enrolled"
               .formatted(fact.getNumber(), address));
@@ -99,7 +107,11 @@ public final class StatementRebase {
       edit.requireUnusedFolderName(administrator.decryptName(fact));
     } else {
       FolderFact present = getFolder(fact.getFolderId());
-      if (!present.equals(expected) && !present.equals(fact)) {
+      boolean isChanged =
+          !present.equals(expected)
+              || hasConcurrentFact(other ->
+                  other.hasFolder() && other.getFolder().getFolderId() == fact.getFolderId());
+      if (isChanged && !present.equals(fact)) {
         throw new IOException(
             "the retention of %s was changed elsewhere"
                 .formatted(describeFolder(fact.getFolderId())));
@@ -123,10 +135,14 @@ public final class StatementRebase {
     if (!isMember(device)) {
       throw new IOException(subject + ": the device is revoked, or another key has its name");
     }
-    if (!Objects.equals(
-            current.ensureFolder(folder.value()).grants.get(device),
-            seen.ensureFolder(folder.value()).grants.get(device))
-        && current.getAccess(device, folder.value()) != fact.getAccess()) {
+    boolean isChanged =
+        !Objects.equals(
+                current.ensureFolder(folder.value()).grants.get(device),
+                seen.ensureFolder(folder.value()).grants.get(device))
+            || hasConcurrentFact(other ->
+                other.getGrant().getFolderId() == folder.value()
+                    && other.getGrant().getDevice().equals(device));
+    if (isChanged && current.getAccess(device, folder.value()) != fact.getAccess()) {
       throw new IOException(subject + ": its access was changed elsewhere");
     }
     edit.grantAccess(device, folder, fact.getAccess() == Access.READ_WRITE);
@@ -139,11 +155,29 @@ public final class StatementRebase {
       return;
     }
     if (!present.equals(seen.ensureFolder(folderId).retirement)
+        || hasConcurrentFact(
+            other -> other.hasRetirement() && other.getRetirement().getFolderId() == folderId)
         || (fact.getIsPurged() && present.getTimeMillis() != fact.getTimeMillis())) {
       throw new IOException(
           "the retirement of %s was changed elsewhere".formatted(describeFolder(folderId)));
     }
     edit.addFact(Fact.newBuilder().setRetirement(fact));
+  }
+
+  /** A cancellation keeps the milestone, so it always applies. */
+  private void rebaseRelease(MilestoneReleaseFact fact) throws IOException {
+    MilestoneReleaseFact cancellation = fact.toBuilder().clearTimeMillis().build();
+    if (!fact.equals(cancellation)
+        && hasConcurrentFact(other -> other.getMilestoneRelease().equals(cancellation))) {
+      throw new IOException(
+          "the release of a milestone of %s was cancelled elsewhere"
+              .formatted(describeFolder(fact.getFolderId())));
+    }
+    edit.addFact(Fact.newBuilder().setMilestoneRelease(fact));
+  }
+
+  private boolean hasConcurrentFact(Predicate<Fact> filter) {
+    return concurrentFacts.stream().anyMatch(filter);
   }
 
   /** A revocation in this statement has rotated the key already. */

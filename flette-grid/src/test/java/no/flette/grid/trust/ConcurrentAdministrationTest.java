@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import no.flette.core.Hash;
 import no.flette.grid.proto.Signed;
+import no.flette.grid.proto.Statement;
 import no.flette.platform.net.Address;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two copies of the administrator key sign without seeing each other's statements. */
 class ConcurrentAdministrationTest {
@@ -135,6 +139,54 @@ class ConcurrentAdministrationTest {
         "access was changed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"server", "retention", "retirement", "access", "release"})
+  void refusesToRebaseAChangeThatWasRepeatedAndUndone(String subject) throws IOException {
+    Membership base =
+        grid.applyChange(edit -> {
+          edit.setRetention(grid.folder, RETENTION);
+          edit.grantAccess("bob", grid.folder, false);
+          edit.cancelRetirement(grid.folder);
+        });
+    Membership undone =
+        grid.applyChange(
+            grid.applyChange(base, createChange(subject, true)), createChange(subject, false));
+
+    assertThatThrownBy(() -> rebaseChange(base, createChange(subject, true), undone))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(subject);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"server", "retention", "retirement", "access", "release"})
+  void rebasesSuccessiveOfflineChangesOfOneSubject(String subject) throws IOException {
+    Membership offline = grid.membership;
+    Membership newest =
+        grid.applyChange(edit -> {
+          edit.addServer(1, ADDRESS, first.getFingerprint());
+          edit.revokeAccess("alice", grid.folder);
+          edit.setMilestoneRelease(grid.folder, Hash.computeHash(new byte[1]), 0);
+        });
+
+    for (boolean isEnabled : List.of(true, false, true)) {
+      Membership signerView = offline;
+      offline = grid.applyChange(signerView, createChange(subject, isEnabled));
+      long id = offline.listStatementIds().getLast();
+      Signed statement = offline.listStatements().getLast();
+      newest =
+          grid.applyChange(
+              newest,
+              edit -> {
+                edit.setOfflineStatementId(id);
+                new StatementRebase(grid.administrator, edit, signerView)
+                    .rebaseStatement(statement);
+              });
+
+      assertThat(Statement.parseFrom(newest.listStatements().getLast().getPayload()).getFactsList())
+          .contains(Statement.parseFrom(statement.getPayload()).getFactsList().getLast());
+    }
+  }
+
   @Test
   void noPrefixOfABulkRevocationEndsAnotherDevicesWriteAccess() throws IOException {
     Membership base =
@@ -163,6 +215,25 @@ class ConcurrentAdministrationTest {
                   .canWrite())
           .isTrue();
     }
+  }
+
+  /** Returns a change of {@code subject}, or its inverse unless {@code isEnabled}. */
+  private TestGrid.Change createChange(String subject, boolean isEnabled) {
+    return switch (subject) {
+      case "server" -> edit -> edit.setServerDraining(0, isEnabled);
+      case "retention" ->
+          edit -> edit.setRetention(grid.folder, isEnabled ? Duration.ofDays(1) : RETENTION);
+      case "retirement" ->
+          isEnabled
+              ? edit -> edit.retireFolder(grid.folder, 1)
+              : edit -> edit.cancelRetirement(grid.folder);
+      case "access" -> edit -> edit.grantAccess("bob", grid.folder, isEnabled);
+      case "release" ->
+          edit ->
+              edit.setMilestoneRelease(
+                  grid.folder, Hash.computeHash(new byte[0]), isEnabled ? 1 : 0);
+      default -> throw new IllegalArgumentException("unknown subject " + subject);
+    };
   }
 
   private void assertOverridden(
