@@ -18,7 +18,7 @@ Found by an independent tester (a model): `regressions/load/collection_waits_for
 Only the last option needs no device after the delete, so only it would keep the promise. A server could then drop the references of the segments and base groups in that commit's context, and leave those of concurrent ones.
 That needs a reference count per range in the writer's index, and a new protocol version. A second review by reading found no way within protocol 4, and built nothing either.
 
-**Fix.** Open.
+**Fix.** Open. A third reading found no small change either. The manual keeps the promise, and links to the known issue.
 
 **Cost.** None, since the code is unchanged.
 
