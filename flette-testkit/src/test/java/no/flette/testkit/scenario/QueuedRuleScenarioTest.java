@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import no.flette.simulation.OperationHook;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.FileBackup;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,28 @@ class QueuedRuleScenarioTest extends BaseHistoryScenarioTest {
   /** The upload gives the version chunks, which no server serves before its commit. */
   @Test
   void uploadedRulesThatWaitForANewFileDoNotHoldItBack() throws IOException {
+    queueUploadedRulesBehindNewFile();
+    restoreWithoutIgnoreFile();
+    alpha.writeText(".fletteignore", "corrected\n");
+    runFor(60);
+
+    assertThat(alpha.readAllTexts()).containsEntry("e/a", "new").doesNotContainKey("secret");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "e/a")
+  void uploadedRulesWithoutASpooledCopyDoNotHoldANewFileBack() throws IOException {
+    queueUploadedRulesBehindNewFile();
+    beta.getNode().crashNode();
+    beta.getDisk().deleteRecursively(".flette/files");
+    restoreWithoutIgnoreFile();
+    alpha.writeText(".fletteignore", "corrected\n");
+    runFor(60);
+
+    assertThat(alpha.readAllTexts()).containsEntry("e/a", "new").doesNotContainKey("secret");
+  }
+
+  private void queueUploadedRulesBehindNewFile() throws IOException {
     syncAfterDelay();
     setPaused(beta, true);
     beta.writeText("d/a", "new");
@@ -47,11 +70,6 @@ class QueuedRuleScenarioTest extends BaseHistoryScenarioTest {
     beta.writeText("secret", "private");
     runFor(5);
     assertThat(alpha.readAllTexts()).doesNotContainKey("e/a");
-    restoreWithoutIgnoreFile();
-    alpha.writeText(".fletteignore", "corrected\n");
-    runFor(60);
-
-    assertThat(alpha.readAllTexts()).containsEntry("e/a", "new").doesNotContainKey("secret");
   }
 
   private void restoreWithoutIgnoreFile() throws IOException {
