@@ -19,6 +19,8 @@ final class FileLocks {
   private static final int F_OFD_SETLK = 37;
   private static final int F_DUPFD_CLOEXEC = 1030;
   private static final short F_WRLCK = 1;
+  private static final short F_UNLCK = 2;
+  private static final int LOCK_UN = 8;
   private static final int LOCK_EXCLUSIVE_NONBLOCKING = 2 | 4;
   private static final int FLOCK_STRUCT_BYTES = 32;
 
@@ -31,12 +33,7 @@ final class FileLocks {
   synchronized void addWriter(long inode, int writer) throws IOException {
     Lock lock = locksByInode.get(inode);
     if (lock == null) {
-      try (Arena arena = Arena.ofConfined()) {
-        MemorySegment wholeFile = arena.allocate(FLOCK_STRUCT_BYTES, Long.BYTES);
-        wholeFile.set(ValueLayout.JAVA_SHORT, 0, F_WRLCK);
-        callLock("fcntl", writer, F_OFD_SETLK, wholeFile);
-      }
-      callLock("flock", writer, LOCK_EXCLUSIVE_NONBLOCKING);
+      setLocks(writer, F_WRLCK, LOCK_EXCLUSIVE_NONBLOCKING);
       lock = new Lock(callLibc("fcntl", writer, F_DUPFD_CLOEXEC, 0), new HashSet<>());
       locksByInode.put(inode, lock);
     }
@@ -48,8 +45,23 @@ final class FileLocks {
     Lock lock = locksByInode.get(inode);
     if (lock != null && lock.writers().remove(writer) && lock.writers().isEmpty()) {
       locksByInode.remove(inode);
-      callLibc("close", lock.descriptor());
+      try {
+        // The writer may share the open file description, and is closed later.
+        setLocks(lock.descriptor(), F_UNLCK, LOCK_UN);
+      } finally {
+        callLibc("close", lock.descriptor());
+      }
     }
+  }
+
+  private static void setLocks(int descriptor, short fcntlType, int flockOperation)
+      throws ErrnoException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment wholeFile = arena.allocate(FLOCK_STRUCT_BYTES, Long.BYTES);
+      wholeFile.set(ValueLayout.JAVA_SHORT, 0, fcntlType);
+      callLock("fcntl", descriptor, F_OFD_SETLK, wholeFile);
+    }
+    callLock("flock", descriptor, flockOperation);
   }
 
   /** Any other failure means that the file system has no locks, for any process. */

@@ -238,12 +238,12 @@ final class MountOperations implements FuseOperations {
 
   @Override
   public int chmod(String fusePath, int mode, @Nullable FileInfo info) {
-    return runCall(fusePath, path -> callLibc("chmod", tree.fetchPath(path), mode));
+    return runCall(fusePath, path -> tree.setMode(path, mode));
   }
 
   @Override
   public int chown(String fusePath, int userId, int groupId, @Nullable FileInfo info) {
-    return runCall(fusePath, path -> callLibc("lchown", tree.fetchPath(path), userId, groupId));
+    return runCall(fusePath, path -> tree.setOwner(path, userId, groupId));
   }
 
   @Override

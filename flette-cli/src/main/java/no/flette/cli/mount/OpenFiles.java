@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,18 @@ final class OpenFiles {
       }
     }
     return null;
+  }
+
+  /** Calls the libc {@code function} with a descriptor of {@code path} as its first argument. */
+  synchronized int callWithDescriptor(String path, String function, Object... arguments)
+      throws IOException {
+    for (Map.Entry<Integer, OpenFile> entry : filesByDescriptor.entrySet()) {
+      if (entry.getValue().path().equals(path)) {
+        return callLibc(
+            function, Stream.concat(Stream.of(entry.getKey()), Stream.of(arguments)).toArray());
+      }
+    }
+    throw new ErrnoException(ErrnoException.ENOENT);
   }
 
   synchronized boolean hasFileWithin(String path) {

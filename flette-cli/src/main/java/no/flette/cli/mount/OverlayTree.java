@@ -217,8 +217,24 @@ final class OverlayTree {
     return result;
   }
 
+  int setMode(String path, int mode) throws IOException {
+    return HiddenFiles.isHidden(path)
+        ? openFiles.callWithDescriptor(path, "fchmod", mode)
+        : callLibc("chmod", fetchPath(path), mode);
+  }
+
+  int setOwner(String path, int userId, int groupId) throws IOException {
+    return HiddenFiles.isHidden(path)
+        ? openFiles.callWithDescriptor(path, "fchown", userId, groupId)
+        : callLibc("lchown", fetchPath(path), userId, groupId);
+  }
+
   /** A file that no application has read stays so with the new {@code times}. */
   void setTimes(String path, MemorySegment times) throws IOException {
+    if (HiddenFiles.isHidden(path)) {
+      openFiles.callWithDescriptor(path, "futimens", times);
+      return;
+    }
     Path file = fetchPath(path);
     FileStatus before = findRealStatus(path);
     callLibc("utimensat", AT_FDCWD, file, times, AT_SYMLINK_NOFOLLOW);
