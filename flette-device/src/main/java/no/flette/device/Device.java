@@ -234,7 +234,11 @@ public final class Device implements DeviceApi, Closeable {
 
   @Override
   public CompletableFuture<Void> resolveConflict(
-      String folderName, String path, String keepFile, @Nullable String versionId) {
+      String folderName,
+      String path,
+      String keepFile,
+      @Nullable String versionId,
+      boolean isDryRun) {
     try {
       Folder folder = folders.getOpenFolder(folderName);
       Optional<String> problem = folders.findWriteProblem(folderName);
@@ -242,7 +246,7 @@ public final class Device implements DeviceApi, Closeable {
         throw new IOException(problem.get());
       }
       return folder.resolveConflict(
-          PathKeys.normalizePath(path), PathKeys.normalizePath(keepFile), versionId);
+          PathKeys.normalizePath(path), PathKeys.normalizePath(keepFile), versionId, isDryRun);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

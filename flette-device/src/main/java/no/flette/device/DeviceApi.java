@@ -171,15 +171,17 @@ public interface DeviceApi {
    * change is durably queued; fails with an {@link IOException} that names the cause of a refusal.
    */
   default CompletableFuture<Void> resolveConflict(String folder, String path, String keepFile) {
-    return resolveConflict(folder, path, keepFile, null);
+    return resolveConflict(folder, path, keepFile, null, /* isDryRun= */ false);
   }
 
   /**
    * The same, but refuses unless {@code keepFile} still has the version {@code versionId}, if that
    * is set.
+   *
+   * @param isDryRun whether to end after the checks, and change nothing
    */
   CompletableFuture<Void> resolveConflict(
-      String folder, String path, String keepFile, @Nullable String versionId);
+      String folder, String path, String keepFile, @Nullable String versionId, boolean isDryRun);
 
   /** Discards the changes at and below {@code path}. Throws unless the folder is read-only here. */
   CompletableFuture<ChangeDiscarder.Result> discardChanges(String folder, String path)

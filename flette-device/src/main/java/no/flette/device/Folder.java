@@ -263,7 +263,8 @@ final class Folder implements Closeable {
     return new FolderView(access.name(), index, massDeletes.getDeleteLog(), sync);
   }
 
-  CompletableFuture<Void> resolveConflict(String path, String keepPath, @Nullable String versionId)
+  CompletableFuture<Void> resolveConflict(
+      String path, String keepPath, @Nullable String versionId, boolean isDryRun)
       throws IOException {
     for (String argument : List.of(path, keepPath)) {
       Optional<String> pathProblem = PathKeys.findProblem(argument);
@@ -271,7 +272,7 @@ final class Folder implements Closeable {
         throw new IOException("invalid path '" + argument + "': " + pathProblem.get());
       }
     }
-    return getSync().resolveConflict(path, keepPath, versionId);
+    return getSync().resolveConflict(path, keepPath, versionId, isDryRun);
   }
 
   @Override

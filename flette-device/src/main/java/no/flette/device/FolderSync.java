@@ -163,9 +163,10 @@ final class FolderSync implements Closeable {
     return engine.getCommands().createRestorations(fetchPath);
   }
 
-  CompletableFuture<Void> resolveConflict(String path, String keepPath, @Nullable String versionId)
+  CompletableFuture<Void> resolveConflict(
+      String path, String keepPath, @Nullable String versionId, boolean isDryRun)
       throws IOException {
-    return engine.getCommands().resolveConflict(path, keepPath, versionId);
+    return engine.getCommands().resolveConflict(path, keepPath, versionId, isDryRun);
   }
 
   CompletableFuture<ChangeDiscarder.Result> discardChanges(String path) {

@@ -120,11 +120,12 @@ public final class DeviceClient {
   }
 
   /** Keeps {@code kept}. Fails if the versions have changed since {@code conflict} was listed. */
-  public void keepVersion(Conflict conflict, ConflictVersion kept) throws IOException {
+  public void keepVersion(Conflict conflict, ConflictVersion kept, boolean isDryRun)
+      throws IOException {
     String versions =
         conflict.versions().stream().map(ConflictVersion::version).collect(Collectors.joining(","));
     sendRequest(
-        "POST",
+        isDryRun ? "GET" : "POST",
         "folder/keep",
         Map.of(
             "folder",

@@ -66,7 +66,8 @@ public final class PageRoutes {
             "GET folder/conflict",
             request -> routes.queryPath(request, FolderView::describeConflict),
             "POST folder/keep",
-            routes::keepVersion));
+            request -> routes.keepVersion(request, /* isDryRun= */ false)));
+    handlers.put("GET folder/keep", request -> routes.keepVersion(request, /* isDryRun= */ true));
     return handlers;
   }
 
@@ -115,7 +116,7 @@ public final class PageRoutes {
   /**
    * Refuses if the versions differ from {@code versions}, so none is replaced without being seen.
    */
-  private Empty keepVersion(ApiRequest request) throws IOException {
+  private Empty keepVersion(ApiRequest request, boolean isDryRun) throws IOException {
     String folder = request.getParameter("folder");
     String path = request.getParameter("path");
     String keptVersion = request.getParameter("version");
@@ -131,7 +132,7 @@ public final class PageRoutes {
               .findFirst()
               .orElseThrow(() ->
                   new IOException("the versions of %s have changed; choose again".formatted(path)));
-      return device.resolveConflict(folder, path, kept.file(), kept.version());
+      return device.resolveConflict(folder, path, kept.file(), kept.version(), isDryRun);
     });
     return new Empty();
   }

@@ -73,9 +73,7 @@ final class ResolveCommand extends HomeCommand {
       FolderPath conflictPath = new FolderPath(conflict.folder(), conflict.path());
       try {
         ConflictVersion kept = choice.rule.selectVersion(conflict.versions());
-        if (!isDryRun) {
-          createDeviceClient().keepVersion(conflict, kept);
-        }
+        createDeviceClient().keepVersion(conflict, kept, isDryRun);
         resolvedCount++;
         printLine(
             "%s: keeping the version by %s of %s"

@@ -17,6 +17,7 @@ import no.flette.core.Projection;
 import no.flette.core.Version;
 import no.flette.device.capture.CaptureSteps;
 import no.flette.device.capture.RestoreRemovals;
+import no.flette.device.documents.OpenDocuments;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.RowCapture;
@@ -101,7 +102,8 @@ public final class Commands {
    * @param versionId the version that {@code keepPath} must have; null for whatever it has
    */
   public CompletableFuture<Void> resolveConflict(
-      String path, String keepPath, @Nullable String versionId) throws IOException {
+      String path, String keepPath, @Nullable String versionId, boolean isDryRun)
+      throws IOException {
     if (context.index().isProjecting(path)) {
       throw new IOException(
           "a directory above %s is being moved; try again in a moment".formatted(path));
@@ -118,7 +120,7 @@ public final class Commands {
                     new IOException("%s no longer has that version; choose again".formatted(path)));
     PathFilter.Verdict verdict = context.filter().classifyEntry(entry);
     if (entry.isConflict() && entry.copyPaths().isEmpty() && verdict != PathFilter.Verdict.SYNCED) {
-      return resolveUnsyncedConflict(entry, keepPath);
+      return resolveUnsyncedConflict(entry, keepPath, isDryRun);
     }
     Resolution resolution = Resolution.createResolution(context.index(), path, keepPath);
     if (verdict == PathFilter.Verdict.IGNORED) {
@@ -149,7 +151,7 @@ public final class Commands {
               throw new IOException(path + " changed; list the conflict again");
             }
             latest.verifyKeptFile(path, keepPath, current.orElse(null), expected);
-            return applyResolution(path, latest);
+            return applyResolution(path, latest, isDryRun);
           } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
           }
@@ -166,8 +168,8 @@ public final class Commands {
         : Optional.ofNullable(context.workingCopy().takeSnapshot(diskPath));
   }
 
-  private CompletableFuture<Void> applyResolution(String path, Resolution resolution)
-      throws IOException {
+  private CompletableFuture<Void> applyResolution(
+      String path, Resolution resolution, boolean isDryRun) throws IOException {
     LocalFile main = Objects.requireNonNull(context.index().getEntry(path).getMain());
     if (suspensions.containsPath(path)) {
       throw new IOException(path + " is being renamed; try again in a few seconds");
@@ -181,14 +183,18 @@ public final class Commands {
     if (task != null && task.install.command != null) {
       throw new IOException("another resolution of " + path + " is in progress");
     } else if (resolution.kept().copy() == null && !table.isSwapping(path)) {
-      table.setRow(
-          table.requestRead(path, Lane.INTERACTIVE, context.getGeneration()),
-          main.markUnpublished(resolution.shown()));
+      if (!isDryRun) {
+        table.setRow(
+            table.requestRead(path, Lane.INTERACTIVE, context.getGeneration()),
+            main.markUnpublished(resolution.shown()));
+      }
       outcome = CompletableFuture.completedFuture(Outcome.of(Outcome.Kind.APPLIED));
     } else if (main.isUnpublished() || isModified(path)) {
       throw new IOException(
           path
               + " has a change that is not published yet; keep that file, or wait until it is published");
+    } else if (isDryRun) {
+      outcome = predictReplacement(path, main);
     } else {
       outcome =
           runOperation(
@@ -206,6 +212,22 @@ public final class Commands {
           case CHANGED, OBSOLETE -> createFailure(path + " changed; list the conflict again");
           default -> createFailure(result.reason());
         });
+  }
+
+  /** Returns the hold that a swap of {@code main} would meet now, or else {@code APPLIED}. */
+  private CompletableFuture<Outcome> predictReplacement(String path, LocalFile main) {
+    String diskPath = context.index().getDiskPath(path);
+    OpenDocuments documents =
+        new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames());
+    return context
+        .getScheduler()
+        .offloadWork(
+            Lane.INTERACTIVE,
+            () ->
+                (main.snapshot().isFile()
+                        ? documents.findHold(diskPath)
+                        : Optional.<Outcome>empty())
+                    .orElse(Outcome.of(Outcome.Kind.APPLIED)));
   }
 
   /** Returns the number of calls of {@link #releaseWithheldFiles}. */
@@ -349,8 +371,8 @@ public final class Commands {
    * Blocking. {@code keepPath} is the name that the version would have if the device synced the
    * path.
    */
-  private CompletableFuture<Void> resolveUnsyncedConflict(Entry entry, String keepPath)
-      throws IOException {
+  private CompletableFuture<Void> resolveUnsyncedConflict(
+      Entry entry, String keepPath, boolean isDryRun) throws IOException {
     String path = entry.path();
     if (entry.local() != null || rebuild.scope().getPhase(path) != RebuildPhase.DONE) {
       // The user may be choosing among files on disk, which need not show the live versions.
@@ -387,6 +409,9 @@ public final class Commands {
                   new IOException(
                       "%s is not a version of %s; 'flette conflicts' lists them"
                           .formatted(keepPath, path)));
+    }
+    if (isDryRun) {
+      return CompletableFuture.completedFuture(null);
     }
     captures.captureUnsyncedChoice(entry, kept);
     return context.index().getTransactions().syncStore(Lane.INTERACTIVE);

@@ -399,7 +399,8 @@ public final class Restorations {
         isDryRun
             ? requireClosed(
                 keepPath.equals(path) ? Entry.ofEmpty(path) : index.getEntry(path), Lane.BULK)
-            : commands.resolveConflict(path, keepPath, kept.dot().toString());
+            : commands.resolveConflict(
+                path, keepPath, kept.dot().toString(), /* isDryRun= */ false);
     return resolution.thenApply(_ -> true);
   }
 

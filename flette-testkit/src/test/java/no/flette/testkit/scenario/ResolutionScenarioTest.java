@@ -258,7 +258,10 @@ class ResolutionScenarioTest extends BaseHistoryScenarioTest {
             .findFirst()
             .map(DeviceApi.ConflictVersion::file)
             .orElse(PATH);
-    device.awaitResult(
-        () -> device.getProgram().resolveConflict(SimulatedCluster.FOLDER, PATH, file, versionId));
+    device.awaitResult(() ->
+        device
+            .getProgram()
+            .resolveConflict(
+                SimulatedCluster.FOLDER, PATH, file, versionId, /* isDryRun= */ false));
   }
 }

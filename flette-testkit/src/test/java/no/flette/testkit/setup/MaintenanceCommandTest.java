@@ -17,6 +17,7 @@ import no.flette.cli.home.Directories;
 import no.flette.cli.setup.GridConnection;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
+import no.flette.testkit.process.CommandResult;
 import no.flette.testkit.process.TestFiles;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -61,6 +62,35 @@ class MaintenanceCommandTest extends SharedGridTest {
     assertThat(ownerRoot.resolve("site/b.txt")).hasContent("guest");
     assertThat(guestRoot.resolve("plan.txt")).hasContent("owner");
     assertThat(grid.runCommand(GUEST, "conflicts")).contains("no conflicts");
+  }
+
+  @Test
+  void dryRunOfARuleSkipsAnOpenDocumentAsTheRunDoes() throws IOException {
+    Path guestRoot = joinAsGuest();
+    grid.runCommand(GUEST, "pause");
+    writeFile(ownerRoot, "plan.dwg", OWNER);
+    grid.syncDevices(OWNER);
+    writeFile(guestRoot, "plan.dwg", GUEST);
+    grid.runCommand(GUEST, "resume");
+    grid.syncDevices(GUEST, OWNER);
+    String mainAuthor = Files.readString(ownerRoot.resolve("plan.dwg"));
+    String copyAuthor = mainAuthor.equals(OWNER) ? GUEST : OWNER;
+    assertThat(grid.runCommand(OWNER, "resolve", folder, "--keep-device", copyAuthor, "--dry-run"))
+        .contains("would resolve 1 of 1");
+    writeFile(ownerRoot, "plan.dwl", "lock");
+
+    CommandResult preview =
+        grid.tryRun(OWNER, "resolve", folder, "--keep-device", copyAuthor, "--dry-run");
+    CommandResult result = grid.tryRun(OWNER, "resolve", folder, "--keep-device", copyAuthor);
+
+    assertThat(result.output()).contains("is open in an application", "resolved 0 of 1");
+    assertThat(preview.output()).isEqualTo(result.output().replace("resolved", "would resolve"));
+    assertThat(preview.exitCode()).isEqualTo(result.exitCode());
+    assertThat(grid.runCommand(OWNER, "resolve", folder, "--keep-device", mainAuthor, "--dry-run"))
+        .contains("would resolve 1 of 1");
+    grid.syncDevices(OWNER);
+    assertThat(ownerRoot.resolve("plan.dwg")).hasContent(mainAuthor);
+    assertThat(grid.runCommand(OWNER, "conflicts")).contains("plan.dwg");
   }
 
   @Test
