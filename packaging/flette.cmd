@@ -14,6 +14,7 @@ if %RELEASE_COUNT% gtr 1 (
 )
 if not defined FLETTE_HOME set "FLETTE_HOME=%LOCALAPPDATA%\Flette"
 set PROFILE=command
+if "%~1"=="backup" set PROFILE=backup
 if "%~1"=="device" set PROFILE=device
 if "%~1"=="server" set PROFILE=light
 set JAVA="%JAVA_HOME%\bin\java.exe" "@%ROOT%\bin\lib\java.options" "@%ROOT%\bin\lib\flette.options" "@%ROOT%\bin\lib\%PROFILE%.options" -cp "%ROOT%\lib\*"

@@ -73,6 +73,15 @@ class WindowsDeviceTest {
   }
 
   @Test
+  void backupCommandHasTheHeapOfItsOptionsFile() throws IOException {
+    ProcessBuilder command = createFletteCommand("backup", "--help");
+    command.environment().put("FLETTE_JAVA_OPTS", "-XX:+PrintCommandLineFlags");
+
+    assertThat(CommandResult.runCommand(command).requireSuccess())
+        .contains("-XX:MaxHeapSize=" + (4L << 30));
+  }
+
+  @Test
   void renamedDirectoryArrivesUnderItsNewName() throws IOException {
     Files.createDirectories(linuxRoot.resolve("Project/sub"));
     shareFile("Project/sub/plan.dwg", "plan");
