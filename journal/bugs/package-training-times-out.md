@@ -10,4 +10,4 @@
 
 **Cost.** From the code: a training that really hangs delays the build by that long.
 
-**Test.** None in CI, since it needs a stall of over 30 s.
+**Test.** `package_training_times_out.py`, with a mock runtime whose training needs 10 minutes.
