@@ -12,6 +12,9 @@ it keeps the old mode, although every wait succeeds. An edit between the copy an
 
 **Fix.** Open.
 
+**Failed attempt.** `matchEdit` applied `FileMatcher.deferLift` to its base. In a scenario, the other devices then kept the lifted mode after an edit in the copy, but the copy's own file stayed owner-only.
+The queued edit and rename need other records in the journal, and an error there would lift a queued restriction. The change was not kept.
+
 **Tests.** `regressions/files/copied_home_keeps_lifted_mode_of_changed_file.py`
 
 **Cost.** None, since the code is unchanged.

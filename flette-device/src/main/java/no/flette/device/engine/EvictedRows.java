@@ -37,6 +37,9 @@ record EvictedRows(FolderContext context) {
     if (!tryRestoreAccess(index.getDiskPath(entry.path(), diskName), evicted)) {
       return entry; // A save without a base lifts no restriction.
     }
+    if (index.getMetadata().isRebuilding()) {
+      return entry; // The file may be a version that was fetched after a restored backup.
+    }
     index.setLocal(
         entry.path(),
         followMove(evicted, entry.view())

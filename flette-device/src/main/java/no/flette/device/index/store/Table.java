@@ -70,7 +70,7 @@ public enum Table {
   RESTORE('B'),
   IGNORE_STATE('W', Role.PERMANENT),
   PINS('V', Role.PERMANENT),
-  EVICTED_FILES('v'),
+  EVICTED_FILES('v', Role.MERGED),
   UNSEEN_PATHS('!'),
   UNMATCHED_RECORDS('U'),
   PREVIOUS_INDEX('J'),
@@ -83,7 +83,7 @@ public enum Table {
     CACHE,
     /** A rebuild clears it. */
     STATE,
-    /** Follows from the log and the entries. A rebuild keeps it if the root is a whole copy. */
+    /** Depends on no inode. A rebuild keeps it if the root is a whole copy. */
     MERGED,
     /** A rebuild keeps it unless the index may be that of a backup. */
     QUEUED,
