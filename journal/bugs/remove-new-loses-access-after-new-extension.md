@@ -6,9 +6,6 @@
 
 **Cause.** The new extension ends the node, so the source that the restore names is no longer shown. `FormerAccess` has the rights only under the renamed directory.
 
-**A related case.** After a second exchange of two directories and its restore, the pin stayed at the other directory, and one file of 0640 had 0644.
-The directories have two nodes each then, and `Restorations.restoreMovedDirectory` looks only at the first moved one. This has no script.
-
 **Fix.** If the former node has ended, the restore names the shown file that was made from it as the source (`MovedFileGuard.addRenamedFile`).
 
 **Cost.** One index lookup for each deleted file of such a restore. Not measured.

@@ -13,8 +13,9 @@
 **Failed attempt.** An owner-only node has no sources, so such a directory got a second node with them. The delete of an owner-only source clears those, before the pin may follow.
 
 **Open.** The pin of an owner-only directory stays behind. A selection follows only moves. A file's pin follows a source only once its own node is gone, which an exchange does not cause.
-All need the restore to rename nodes back.
+All need the restore to rename nodes back. A directory's pin also stays behind after a second exchange and its restore. `Restorations.restoreMovedDirectory` then
+takes the node from the first restore for its own. Making it require all moved nodes as sources did not move the pin, and was dropped.
 
 **Cost.** The lookup of a pin also follows the sources of directories. Not measured.
 
-**Test.** `RestoredSourceScenarioTest#pinFollows`, and the script. `#selectionFollows` and `#pinFollowsAn*` are expected to fail.
+**Test.** `RestoredSourceScenarioTest#pinFollows`, and the script. `#selectionFollows`, `#pinFollowsAn*` and `#pinFollowsASecond*` are expected to fail.

@@ -254,7 +254,9 @@ public final class SwapSteps {
   private List<InstallAccess.Predecessor> listNewSources(Intent intent) {
     Stream<FileId> sources =
         listSourceNodes(intent.next()).stream()
-            .filter(source -> !listSourceNodes(intent.previous()).contains(source))
+            .filter(source ->
+                !listSourceNodes(intent.previous()).contains(source)
+                    || isExchangedWith(intent, source))
             .flatMap(
                 source -> Stream.concat(Stream.of(source), index.listDependents(source).stream()));
     LocalFile next = intent.next();
@@ -266,6 +268,25 @@ public final class SwapSteps {
             new InstallAccess.Predecessor(
                 index.getDiskPath(path), Objects.requireNonNull(index.getEntry(path).local())))
         .toList();
+  }
+
+  /**
+   * Returns whether the file {@code source} has the intent's next content, or has already got its
+   * previous one. A repeated exchange adds no source to the link.
+   */
+  private boolean isExchangedWith(Intent intent, FileId source) {
+    LocalFile previous = Objects.requireNonNull(intent.previous());
+    LocalFile next = Objects.requireNonNull(intent.next());
+    return next.snapshot().isFile()
+        && !next.snapshot().hasContentOf(previous.snapshot())
+        && index.listLocalPaths(source).stream()
+            .filter(path -> !path.equals(intent.path()))
+            .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
+            .anyMatch(row ->
+                Stream.of(previous, next)
+                    .anyMatch(own ->
+                        row.snapshot().hasContentOf(own.snapshot())
+                            && hasSameModifiedTime(row, own)));
   }
 
   /** Returns whether a directory that stays on the disk may get the rights of another. */

@@ -97,6 +97,19 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
     assertThat(beta.readAllTexts()).containsKey(pinnedPath.equals("A/S") ? "A/S/s.dwg" : "A/a.dwg");
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "pins")
+  void pinFollowsASecondExchange() throws IOException {
+    String exchange = "mv A T; mv B A; mv T B";
+    writeFiles(alpha, FILES);
+    long timeMillis = markTime().timeMillis();
+    runCommands(exchange);
+    restorePath(alpha, "", new HistoryApi.Time(timeMillis, false, false, true, false));
+    syncAfterDelay();
+
+    pinFollows(exchange, "A");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"mv A Z", "restrict A; mv A Z", "mv A T; mv B A; mv T B"})
   void deviceWithFilesOnDemandRestoresAsItsDryRunSays(String commands) throws IOException {
