@@ -5,10 +5,10 @@
 **Symptom.** An undo must create a directory again to rename something back into it, and must restore a file with that directory's name.
 The dry run lists the file as skipped. The run restores it as a conflict copy, and then removes its renamed successor.
 
-**Cause.** By reading: `Restorations.getEntry` does not show a directory that only the dry run has created, so the file is planned under the plain name.
+**Cause.** `Restorations.getEntry` does not show a directory that only the dry run has created, so the file is planned under the plain name.
 
-**Fix.** Open, not attempted.
+**Fix.** `DeviceUndo.writeVersions` also asks for such a directory.
 
-**Test.** `UndoPredecessorScenarioTest#dryRunRestoresAFileBeside*` is expected to fail.
+**Test.** `UndoPredecessorScenarioTest#dryRunRestoresAFileBeside*`.
 
-**Cost.** None, since the code is unchanged.
+**Cost.** None.

@@ -115,6 +115,11 @@ public final class Restorations {
     return planned.findPlannedPath(presentPath);
   }
 
+  /** Returns whether this dry run has created the directory {@code path}, which no entry shows. */
+  public boolean isPlannedDirectory(String path) {
+    return planned.isNewDirectory(path);
+  }
+
   /** Returns whether a rename to {@code path} would replace an entry. */
   public boolean isInUse(String path) {
     Entry entry = getPresentEntry(path);

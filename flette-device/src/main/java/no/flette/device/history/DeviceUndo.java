@@ -666,8 +666,11 @@ final class DeviceUndo {
                 .sorted(Comparator.comparing(Version::dot))
                 .toList(),
             context.deviceName(),
-            !entry.hasLiveFile()
-                && !restorationsByPath.subMap(entry.path() + "/", entry.path() + "0").isEmpty());
+            restorations.isPlannedDirectory(entry.path())
+                || (!entry.hasLiveFile()
+                    && !restorationsByPath
+                        .subMap(entry.path() + "/", entry.path() + "0")
+                        .isEmpty()));
     for (RestorePlanner.Step step :
         RestorePlanner.planSteps(former, entry, Set.of(), context.deviceName())) {
       if (others.stream().noneMatch(step.version()::hasContentOf)) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reduces one device's actions to their net effect on names and positions. Pure. */
 final class UndoPlanner {
-  private record Rename(FileId directory, String sourcePath, String targetPath) {}
+  /** Without {@code moveId}, a later rename between the same paths would explain a file's move. */
+  private record Rename(FileId directory, long moveId, String sourcePath, String targetPath) {}
 
   private final Set<Rename> directoryRenames = new HashSet<>();
 
@@ -43,7 +44,11 @@ final class UndoPlanner {
     for (DeviceAction action : actions) {
       if (action.isDirectory() && action.sourcePath() != null) {
         planner.directoryRenames.add(
-            new Rename(action.getNode(), action.sourcePath(), action.chain().getPath()));
+            new Rename(
+                action.getNode(),
+                action.chain().link().moveId(),
+                action.sourcePath(),
+                action.chain().getPath()));
       }
     }
     actions.forEach(planner::addAction);
@@ -100,7 +105,7 @@ final class UndoPlanner {
     }
     String sourceDirectory = PathKeys.getParent(sourcePath);
     return directoryRenames.contains(
-            new Rename(parent.getNode(), sourceDirectory, parent.getPath()))
+            new Rename(parent.getNode(), parent.link().moveId(), sourceDirectory, parent.getPath()))
         || followsAncestor(sourceDirectory, parent);
   }
 

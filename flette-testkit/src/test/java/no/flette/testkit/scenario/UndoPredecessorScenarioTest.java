@@ -12,7 +12,6 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.UndoStatus;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
-import no.flette.testkit.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -262,9 +261,25 @@ class UndoPredecessorScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(messagePart = "is now a directory")
   void dryRunRestoresAFileBesideADirectoryThatARenameNeeds() throws IOException {
     undoCommands("write X/S/s.dwg s", "mv X/S T; beta rm X; beta write X file; rm X");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rm D && mv N D; mv D N; mv N D",
+        "rm D; mv N D; mv D N; mv N D",
+        "rm D && mv N D; mv D N; mv N D; mv D N",
+        "rm D; mkdir D; mv N/d.dwg D/d.dwg; mv N/s.dwg D/s.dwg; rm N; mv D N; mv N D",
+        "mv N X; mv X N; mv N X",
+        "pause; mv N X; mv X N; mv N X; mv D N; resume"
+      })
+  void revertsMovesBetweenPathsThatADirectoryIsRenamedBetweenLater(String commands)
+      throws IOException {
+    undoCommands("write N/d.dwg next; write N/s.dwg s", commands);
+
+    assertEverywhere(Map.of("a.dwg", "a", "D/d.dwg", "d", "N/d.dwg", "next", "N/s.dwg", "s"));
   }
 
   @Test
