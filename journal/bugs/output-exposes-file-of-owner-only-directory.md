@@ -1,6 +1,6 @@
 # An output exposes what an owner-only directory above its path protected
 
-**Found by.** An independent tester (a model), as a lead for `backup restore --path`. A scenario confirmed it, also for `restore --output` by time, version and milestone.
+**Found by.** An independent tester (a model), with `backup_restore_exposes_owner_only_directory.py`. A scenario shows it also for `restore --output` by time, version and milestone.
 
 **Symptom.** `P` has mode 0700, and `P/S/s` has 0644. An output of `P/S/s` has 0644, and one of `P/S` has 0755.
 
@@ -8,9 +8,10 @@
 
 **Fix.** The output's top entry is owner-only if a directory above the path was. A backup and a milestone supply the versions of those directories. On the grid, `FormerAncestors` finds them.
 
-**Open.** A milestone whose own root is below the owner-only directory has no record of that directory, so its output is still open.
-Storing the root as owner-only was rejected: a restore into the working copy would then restrict it for good. Restricting every output of a directory's milestone was rejected too, since most are open.
+A milestone has no record of the directories above its own root. If there are any, its output is owner-only, with a warning.
 
-**Cost.** Such an output needs a `chmod` before others can read it.
+**Rejected.** Storing the milestone's root as owner-only: a restore into the working copy would then restrict it there.
 
-**Test.** `RestoredAncestorScenarioTest#outputFromAnOwnerOnly*`. `#outputOfAMilestoneBelow*` is expected to fail.
+**Cost.** Such an output needs a `chmod` before others can read it, also that of a milestone below an open directory.
+
+**Test.** `RestoredAncestorScenarioTest#outputFromAnOwnerOnly*` and `#outputOfAMilestoneBelow*`, and the script.

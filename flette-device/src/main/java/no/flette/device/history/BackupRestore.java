@@ -115,8 +115,7 @@ public final class BackupRestore {
             .requireAbsent()
             .thenCompose(_ -> opened)
             .thenCompose(reader ->
-                MilestoneAccess.restoreBatches(
-                    scheduler, run, reader, path, destination::selectPaths)));
+                MilestoneAccess.restoreOutput(scheduler, run, reader, path, destination)));
     return run;
   }
 

@@ -100,9 +100,8 @@ public final class MilestoneAccess {
                     source.selector(),
                     MilestoneReader.Query.ofSubtreeAndAncestors(path),
                     _ -> completedFuture(null)))
-            .thenCompose(reader ->
-                restoreBatches(
-                    environment.scheduler(), run, reader, path, destination::selectPaths)));
+            .thenCompose(
+                reader -> restoreOutput(environment.scheduler(), run, reader, path, destination)));
     return run;
   }
 
@@ -130,8 +129,25 @@ public final class MilestoneAccess {
             restoreBatches(environment.scheduler(), run, reader, path, UnaryOperator.identity()));
   }
 
+  /** {@code reader} must also select the ancestors of {@code path}. */
+  static CompletableFuture<Void> restoreOutput(
+      Scheduler scheduler,
+      RestoreRun run,
+      MilestoneReader reader,
+      String path,
+      OutputDestination destination) {
+    String parent = PathKeys.getParent(reader.getMilestonePath());
+    if (!parent.isEmpty()) {
+      destination.restrictRoot();
+      run.addWarning(
+          "the milestone has no permissions of the directory '%s', so the output is owner-only"
+              .formatted(parent));
+    }
+    return restoreBatches(scheduler, run, reader, path, destination::selectPaths);
+  }
+
   /** Fails, and restores nothing, if {@code reader} has nothing at or below {@code path}. */
-  static CompletableFuture<Void> restoreBatches(
+  private static CompletableFuture<Void> restoreBatches(
       Scheduler scheduler,
       RestoreRun run,
       MilestoneReader reader,

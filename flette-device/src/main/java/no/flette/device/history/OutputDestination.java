@@ -92,7 +92,10 @@ final class OutputDestination implements Destination {
         });
   }
 
-  /** Makes the output owner-only, because a directory above the root is. Call before any write. */
+  /**
+   * Makes the output owner-only, because a directory above the root is or may be. Call before any
+   * write.
+   */
   void restrictRoot() {
     isRootRestricted = true;
   }
@@ -122,7 +125,7 @@ final class OutputDestination implements Destination {
   @Override
   public @Nullable Version findRestrictedDirectory(String path) {
     return isRootRestricted && path.equals(outputName)
-        ? PointInTime.createRestrictedDirectory(FileId.ofLegacyDirectory(root), "")
+        ? PointInTime.createRestrictedDirectory(FileId.ofLegacyDirectory(path), "")
         : null;
   }
 

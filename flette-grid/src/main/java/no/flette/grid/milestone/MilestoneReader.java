@@ -65,6 +65,7 @@ public final class MilestoneReader {
 
   private final List<MilestoneLabel.PageSpan> spans;
   private final Query query;
+  private final String milestonePath;
   private final IntFunction<CompletableFuture<List<CheckpointEntry>>> readPage;
   private final Queue<Integer> pageIndexes;
   private Consumer<String> ignoredPathListener = _ -> {};
@@ -76,6 +77,7 @@ public final class MilestoneReader {
       IntFunction<CompletableFuture<List<CheckpointEntry>>> readPage) {
     this.spans = label.getSpansList();
     this.query = query;
+    this.milestonePath = label.getPath();
     this.readPage = readPage;
     this.pageIndexes =
         IntStream.range(0, spans.size())
@@ -129,6 +131,11 @@ public final class MilestoneReader {
   /** Sets what receives the paths that existed but were ignored. No batch has them. */
   public void setIgnoredPathListener(Consumer<String> listener) {
     ignoredPathListener = listener;
+  }
+
+  /** Returns the root of the milestone, which records no directory above that. */
+  public String getMilestonePath() {
+    return milestonePath;
   }
 
   public boolean hasUnreadPages() {

@@ -15,7 +15,6 @@ import no.flette.grid.backup.BackupCatalog;
 import no.flette.grid.backup.BackupWriter;
 import no.flette.platform.fs.FileStat;
 import no.flette.server.config.ServerConfig;
-import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,12 +112,20 @@ class RestoredAncestorScenarioTest extends BaseMilestoneScenarioTest {
     assertOutputs(root, source, expectedPaths);
   }
 
-  @Test
-  @ExpectedFailure(messagePart = "owner-only paths")
-  void outputOfAMilestoneBelowAnOwnerOnlyDirectoryIsOwnerOnly() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "P/S, P/S, out",
+    "P/S, '', out",
+    "P/S, P, out",
+    "P/S/s, P/S/s, out",
+    "N, N, ''",
+    "N, '', ''"
+  })
+  void outputOfAMilestoneBelowAnOwnerOnlyDirectoryIsOwnerOnly(
+      String milestoneRoot, String root, String expectedPaths) throws IOException {
     runCommands("restrict P");
 
-    assertOutputs("P/S", markSource("milestone", "P/S"), "out");
+    assertOutputs(root, markSource("milestone", milestoneRoot), expectedPaths);
   }
 
   /** Restores {@code root} from the grid and, unless {@code source} is a version, from a backup. */
