@@ -8,7 +8,7 @@
 
 **Fix.** That holds only for a file whose conflict copy is still there, so only such a file stays a save. A conflict that was deleted whole is no choice, and survives at the new name.
 
-**Open.** On 30cae37d, the script failed with its first symptom in 1 of 4 runs, on a loaded machine. Two runs of its control passed. The cause is not traced, and may not need the conflict.
+On a loaded machine the script still failed in 1 of 4 runs. That has [other causes](read-overtakes-recreated-directory.md).
 
 **What remains.** If the user wrote the conflict copy again too, the new main file follows the rename, and replaces the version that it has overwritten. The same holds for a file with another extension
 that is renamed over a main file. A delete and a new node would not keep that version either, by reading `PathProjector`: the delete of one version of a conflict wins against a rename (`mv D/a c | rm D/a y` in `tree-outcomes.txt`).

@@ -77,6 +77,7 @@ public record ChangeOrder(
         (deletesFile
                 || isReplacedFile
                 || hasRemovedParent
+                || task.getChange().hasUnscannedAncestor
                 || ownerPath != null
                 || isLateReplacement(task, row))
             && !hasPassedBarrier,

@@ -90,6 +90,7 @@ public final class ReadSteps {
     Map<String, UnreadVersions.Pin> stalePins =
         unreadVersions.findPins(tasks.stream().map(task -> task.path));
     PathFilter filter = context.filter();
+    AncestorStats ancestors = new AncestorStats(context);
     return context
         .getScheduler()
         .offloadWork(
@@ -99,6 +100,7 @@ public final class ReadSteps {
                   CaptureReader.readBatch(context.workingCopy(), filter, requests);
               for (int position = 0; position < tasks.size(); position++) {
                 DiskState result = results.get(position);
+                ancestors.readAncestors(tasks.get(position).path, requests.get(position), result);
                 stalePins.computeIfPresent(
                     tasks.get(position).path,
                     (_, pin) -> unreadVersions.isStaleSave(pin, result, filter) ? pin : null);
@@ -117,6 +119,8 @@ public final class ReadSteps {
           context.filterLoader().verifyRules();
           for (int position = 0; position < reads.size(); position++) {
             Read read = reads.get(position);
+            read.task().getChange().hasUnscannedAncestor =
+                ancestors.hasReplacedAncestor(read.task().path);
             recordResult(read, results.get(position), stalePins.get(read.task().path));
           }
         });

@@ -291,9 +291,12 @@ public record RecreatedDirectories(FolderContext context, PathTable table) {
         && (row.isRemoved() || (task != null && task.change != null && task.vanishedStat != null));
   }
 
+  /** A scan can be stale, so it does not count if a later read has found {@code path} absent. */
   private @Nullable FileStat findScannedStat(String path) {
     PathTask task = table.findTask(path);
-    return task == null || task.change == null ? null : task.change.scannedStat;
+    return task == null || task.change == null || task.change.getState() instanceof DiskState.Absent
+        ? null
+        : task.change.scannedStat;
   }
 
   private static boolean isFormerFile(LocalFile row) {

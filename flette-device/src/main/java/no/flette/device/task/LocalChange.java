@@ -61,6 +61,9 @@ public final class LocalChange {
   /** Whether the indexed file was deleted with a directory whose successor is captured. */
   public boolean hasRecreatedAncestor;
 
+  /** Whether the last read found the entry below a directory that no scan has recorded yet. */
+  public boolean hasUnscannedAncestor;
+
   /** Whether the row was created for this change, and so does not predate it. */
   public boolean hasCreatedRow;
 
