@@ -104,13 +104,16 @@ public final class RowTree implements WorkingTree {
 
   /** An action in the successor of such a directory would save it again, and could name it. */
   private PathView omitDeletedDirectories(PathView view) {
-
-    Set<FileId> deleted = index.getMoves().inodes().getFormerFiles().getDeletedDirectories();
+    Set<FileId> deleted = getDeletedDirectories();
     List<NodeView> nodes =
         view.nodes().stream()
             .filter(node -> !node.isDerived() || !deleted.contains(node.getId()))
             .toList();
     return nodes.stream().anyMatch(NodeView::isDirectory) ? new PathView(nodes) : view;
+  }
+
+  private Set<FileId> getDeletedDirectories() {
+    return index.getMoves().inodes().getFormerFiles().getDeletedDirectories();
   }
 
   @Override
@@ -139,11 +142,12 @@ public final class RowTree implements WorkingTree {
 
   @Override
   public List<LiveRecord> listDisabledKeeps(RecordId guard) {
+    boolean isReplaced = getDeletedDirectories().contains(guard.node());
     List<String> vanishedPaths =
         index.listLocalPaths(guard.node()).stream()
             .filter(path -> {
               LocalFile row = index.getEntry(path).local();
-              return row != null && row.isRemoved();
+              return row != null && (isReplaced || row.isRemoved());
             })
             .toList();
     return index.listDisabledKeeps(guard).stream()
@@ -171,8 +175,9 @@ public final class RowTree implements WorkingTree {
   }
 
   /**
-   * The delete of such a row follows, and replaces {@code keep}. Until then the KEEP supplies the
-   * name of the deleted directory, for which the file's SAVE has an earlier one.
+   * The delete of such a row replaces {@code keep}. Until then the KEEP supplies the name of the
+   * deleted directory, for which the file's SAVE has an earlier one. A file that is also in the
+   * directory's successor has no such delete.
    */
   private boolean hasRowBelow(LiveRecord keep, List<String> directories) {
     return index.listLocalPaths(keep.getNode()).stream()
