@@ -12,4 +12,4 @@ By reading, `HiddenNodes.hasUnexpiredClaim` uses that clock too.
 
 **Cost.** From the code: none, since neither waits for the measurement.
 
-**Test.** `ClaimScenarioTest#deviceWhoseClockIsAhead*`; the script. The collector's part has no test.
+**Test.** `ClaimScenarioTest#deviceWhoseClockIsAhead*`; the script. `#checkpointOfADeviceWhoseClockIsAhead*` covers the collector.

@@ -456,6 +456,24 @@ class ClaimScenarioTest extends BaseClaimScenarioTest {
     assertClaimedByAlpha(PATH);
   }
 
+  @Test
+  void checkpointOfADeviceWhoseClockIsAheadEndsNoClaim() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofMinutes(10)), FileSystemProfile.LINUX);
+    createClaimedFile();
+    alpha.getNode().crashNode();
+    gamma.getNode().crashNode();
+    beta.getNode().shiftWallClock(Duration.ofDays(400));
+    for (int round = 0; round < 8; round++) {
+      beta.writeText("other", "round " + round);
+      runFor(400);
+    }
+    gamma.startProcess();
+    runFor(60);
+
+    assertThat(gamma.getFolderStatus().claims()).map(FileClaim::path).containsExactly(PATH);
+  }
+
   private void loadDocument(String path) throws IOException {
     try (FileHandle file = beta.getDisk().openFile(path, FileSystem.OpenMode.READ)) {
       file.readBytes(0, new byte[1], 0, 1);
