@@ -10,7 +10,7 @@ Got: it also sent the offline statement, without the check against the newest me
 Control: the third home merges the server's `membership`.
 """
 import os, shutil, sys
-from harness import Cluster, exit_with_result, log_message, read_file, run_command, start_nodes
+from harness import Cluster, exit_with_result, log_message, read_file, run_command, start_nodes, wait_until
 
 IS_CONTROL: bool = "control" in sys.argv[1:]
 BASE_PORT: int = int(os.environ.get("BASE_PORT", 16000))
@@ -34,7 +34,8 @@ with Cluster("merge-sends-unchecked-change", BASE_PORT, server_count=10, device_
     run_admin(first_home, "approve", f"{server.home}/enrollment-request", "--trust-channel", "--offline")
     shutil.copytree(first_home, third_home)
     assert start_nodes([server])
-    run_admin(first_home, "set-address", "0", address)
+    # The server restarts its listener 0.5 s after this command's first exchange has enrolled it, which can fail the second one.
+    assert wait_until(lambda: run_command("admin", "set-address", "0", address, "--home", first_home).returncode == 0, 60) is not None
     server.stop_daemon()
     shutil.copytree(first_home, second_home)
     run_admin(second_home, "create-folder", "plans", "--retention", "1d", "--offline")

@@ -36,12 +36,18 @@ def create_cgroup() -> str:
     return path
 
 
-def remove_cgroup(path: str) -> None:
-    for directory, _, _ in os.walk(path, topdown=False):
-        for process_id in read_file(f"{directory}/cgroup.procs").split():
+def try_empty_cgroup(path: str) -> bool:
+    """Kills the processes at and below `path`. cgroup.procs omits exiting ones, which still make rmdir fail with EBUSY."""
+    for directory, _, _ in os.walk(path):
+        for process_id in (read_file(f"{directory}/cgroup.procs") or b"").split():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(int(process_id), signal.SIGKILL)
-        wait_until(lambda: not read_file(f"{directory}/cgroup.procs"), 30)
+    return b"populated 0" in read_file(f"{path}/cgroup.events")
+
+
+def remove_cgroup(path: str) -> None:
+    assert wait_until(lambda: try_empty_cgroup(path), 60) is not None, f"{path} is still populated after 60 s"
+    for directory, _, _ in os.walk(path, topdown=False):
         os.rmdir(directory)
 
 
