@@ -121,7 +121,9 @@ public final class ClaimProtection {
     boolean isNew =
         copy.version() != null
             && copy.version().dot().isProvisional()
-            && (before.local() == null || !before.local().isPublished());
+            && (before.local() == null
+                || !before.local().isPublished()
+                || overwritesWritableFile(before.local(), copy));
     if (!isNew && !pendingCopies.contains(key)) {
       return;
     }
@@ -148,6 +150,13 @@ public final class ClaimProtection {
                               }))),
               _ -> {});
     }
+  }
+
+  /** A published file that is renamed over another has other nodes, and its user's mode. */
+  private static boolean overwritesWritableFile(LocalFile previous, LocalFile copy) {
+    return !previous.snapshot().stat().permissions().isReadOnly()
+        && !previous.snapshot().hasContentOf(copy.snapshot())
+        && previous.listNodes().equals(copy.listNodes());
   }
 
   /**
