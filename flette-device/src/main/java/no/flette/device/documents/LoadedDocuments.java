@@ -3,6 +3,7 @@ package no.flette.device.documents;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import no.flette.core.FileId;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.filter.LocklessTypes;
@@ -73,6 +75,9 @@ public final class LoadedDocuments implements Closeable {
   private final DeletedUnreadVersions deletedVersions;
   private final long startMillis;
   private final SequencedMap<String, LoadedDocument> documentsByPath = new LinkedHashMap<>();
+
+  /** The latest pin of each file, which a rename leaves behind while that file is evicted. */
+  private final Map<FileId, String> pinnedPathsByNode = new HashMap<>();
 
   /** The documents of other types that have had a lock file since the boot. Oldest first. */
   private final SequencedSet<String> lockedPaths = new LinkedHashSet<>();
@@ -144,6 +149,9 @@ public final class LoadedDocuments implements Closeable {
         }
       }
     }
+    documentsByPath.values().stream()
+        .sorted(Comparator.comparingLong(LoadedDocument::readMillis))
+        .forEach(document -> updatePinnedPaths(null, document));
     recoverLostEvents();
     Stream.concat(phasesByPath.keySet().stream(), unreadVersions.streamPaths())
         .filter(path -> hasUnreadVersion(path) && unreadVersions.isAbsentDocument(path))
@@ -326,6 +334,7 @@ public final class LoadedDocuments implements Closeable {
     if (isMonitored(intent)) {
       if (intent.previous() == null) {
         beginCreation(intent.path(), Objects.requireNonNull(intent.next()));
+        copyEvictedDocument(intent.path(), intent.next());
       } else {
         beginReplacement(intent.path());
       }
@@ -575,7 +584,7 @@ public final class LoadedDocuments implements Closeable {
     return indexed.inode() != current.inode() || RenameSource.isReusedInode(indexed, current);
   }
 
-  private static boolean keepsContent(LocalFile installed, DiskState.Present capture) {
+  static boolean keepsContent(LocalFile installed, DiskState.Present capture) {
     return capture.hash() == null
         ? installed.snapshot().matchesStat(capture.stat())
         : installed.snapshot().hash().equals(capture.hash());
@@ -647,6 +656,27 @@ public final class LoadedDocuments implements Closeable {
     LocalFile pinned = findPinned(sourcePath);
     if (pinned != null && isMonitored(targetPath)) {
       putDocument(targetPath, pinned);
+    }
+  }
+
+  /** Gives {@code path} the pin that the file of {@code next} has left at a former path. */
+  private void copyEvictedDocument(String path, LocalFile next) {
+    String formerPath =
+        next.version() == null ? null : pinnedPathsByNode.get(next.version().node());
+    if (formerPath != null
+        && context.filterLoader().getResidentPaths() != null
+        && next.copy() == null
+        && findPinned(path) == null) {
+      copyDocument(formerPath, path);
+    }
+  }
+
+  private void updatePinnedPaths(@Nullable LoadedDocument before, @Nullable LoadedDocument after) {
+    if (before != null && before.pinned() != null && before.pinned().version() != null) {
+      pinnedPathsByNode.remove(before.pinned().version().node(), before.path());
+    }
+    if (after != null && after.pinned() != null && after.pinned().version() != null) {
+      pinnedPathsByNode.put(after.pinned().version().node(), after.path());
     }
   }
 
@@ -840,6 +870,7 @@ public final class LoadedDocuments implements Closeable {
             known == null ? wallMillis : known.readMillis(),
             pinned,
             assumedLockPaths.contains(path));
+    updatePinnedPaths(known, document);
     if (!document.equals(documentsByPath.putLast(path, document))) {
       journal.putLoaded(document);
     }
@@ -853,6 +884,7 @@ public final class LoadedDocuments implements Closeable {
     unlocked.removePath(path);
     assumedLockPaths.remove(path);
     phasesByPath.remove(path);
+    updatePinnedPaths(documentsByPath.get(path), null);
     if (documentsByPath.remove(path) != null) {
       updateLockedRow(path);
     }

@@ -139,7 +139,8 @@ public final class UnseenVersions {
   public void observeCapture(PathTable table, PathTask task, DiskState.Present capture) {
     LocalFile installed = context.index().getEntry(task.path).getMain();
     if (installed != null
-        && !installed.snapshot().isSameFile(capture.stat())
+        && !(installed.snapshot().isSameFile(capture.stat())
+            && LoadedDocuments.keepsContent(installed, capture))
         && !precedesMark(task.path, capture.stat())
         && takeMark(task.path)
         && !capture.isDirectory()

@@ -1,5 +1,6 @@
 package no.flette.testkit.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.OperationHook;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,10 +29,14 @@ class EvictedSaveScenarioTest extends BaseOnDemandScenarioTest {
     restartWithCache(1000);
     writeAndSync(alpha, PATH, "loaded");
     fetchPath(PATH);
-    try (FileHandle file = beta.getDisk().openFile(PATH, FileSystem.OpenMode.READ)) {
+    readFirstByte(PATH);
+    runFor(5);
+  }
+
+  private void readFirstByte(String path) throws IOException {
+    try (FileHandle file = beta.getDisk().openFile(path, FileSystem.OpenMode.READ)) {
       file.readBytes(0, new byte[1], 0, 1);
     }
-    runFor(5);
   }
 
   @ParameterizedTest
@@ -83,6 +89,56 @@ class EvictedSaveScenarioTest extends BaseOnDemandScenarioTest {
     writeAndSync(beta, path, "saved");
 
     assertConflictEverywhere(path, "saved", "unread");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "d,            r,         r/facade.psd, edit fetch,                       true",
+    "d,            r,         r/facade.psd, edit restart fetch,               true",
+    "d,            r,         r/facade.psd, fetch edit,                       true",
+    "d/facade.psd, north.psd, north.psd,    edit fetch,                       true",
+    "d,            r,         r/facade.psd, fetch,                            false",
+    "d,            r,         r/facade.psd, edit fetch read,                  false",
+    "d,            r,         r/facade.psd, edit fetch read free fetch,         false",
+    "d,            r,         r/facade.psd, edit fetch read free restart fetch, false"
+  })
+  void loadedDocumentFollowsARenameWhileItIsEvicted(
+      String source, String target, String path, String script, boolean isConflict)
+      throws IOException {
+    runCommand(files -> files.freePath(PATH));
+    alpha.getDisk().renamePath(source, target);
+    syncAfterDelay();
+    for (String action : script.split(" ", -1)) {
+      switch (action) {
+        case "edit" -> writeAndSync(alpha, path, "second");
+        case "fetch" -> fetchPath(path);
+        case "free" -> runCommand(files -> files.freePath(path));
+        case "restart" -> restartWithCache(1000);
+        default -> readFirstByte(path);
+      }
+      runFor(5);
+    }
+    writeAndSync(beta, path, "saved");
+
+    if (isConflict) {
+      assertConflictEverywhere(path, "saved", "second");
+    } else {
+      assertEverywhere(Map.of(path, "saved"));
+    }
+  }
+
+  @Test
+  void saveInPlaceWithTheSizeAndTimeOfAnUnseenVersionConflicts() throws IOException {
+    FileStat installed = Objects.requireNonNull(beta.getDisk().statPath(PATH));
+    runCommand(files -> files.getUnseenVersions().markPath(PATH));
+    runFor(1);
+    try (FileHandle file = beta.getDisk().openFile(PATH, FileSystem.OpenMode.READ_WRITE)) {
+      file.writeBytes(0, UTF_8.encode("edited"));
+      file.setAttributes(installed.modifiedNanos(), installed.permissions());
+    }
+    syncAfterDelay();
+
+    assertConflictEverywhere(PATH, "edited", "loaded");
   }
 
   @ParameterizedTest
