@@ -13,6 +13,9 @@ so they cannot be unticked. "Restore 130 files" then restores 150. The notice co
 
 **Fix.** A deleted file is looked up below the nearest directory that predates its delete, wherever that is now.
 
-**Cost.** One lookup per missing ancestor of each deleted file. Files that a user copies to the old name of a renamed directory do not end the notice. Derived from the code.
+**Second repair.** A tester (a model) showed the same after a rename of the new directory too. The lookup follows a directory that was created after the delete, since a restore
+creates one. A file that it finds there now counts as returned only if its modification time precedes the delete, as a restored file's does. A copy with an old time still passes for one.
 
-**Test.** `MassUndoScopeScenarioTest#previewListsAFile*`, and the script.
+**Cost.** A file that is restored, edited, and renamed with its restored directory counts as missing. One lookup per missing ancestor of each deleted file. Files that a user copies to the old name of a renamed directory do not end the notice. Derived from the code.
+
+**Test.** `MassUndoScopeScenarioTest#previewListsAFile*`, the script, and `mass_undo_exceeds_preview_after_second_rename.py`.

@@ -16,10 +16,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import no.flette.core.Change;
 import no.flette.core.CommittedSegment;
+import no.flette.core.Item;
 import no.flette.core.NameKey;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -299,7 +301,7 @@ public final class MassDeletes {
     IndexTree tree = new IndexTree(index);
     String homePath = delete.originalPath();
     String followedPath = tree.followDirectory(homePath);
-    if (!followedPath.equals(delete.path()) && index.getEntry(followedPath).isLive()) {
+    if (!followedPath.equals(delete.path()) && hasEarlierContent(followedPath, delete)) {
       return true;
     }
     String directory =
@@ -307,6 +309,14 @@ public final class MassDeletes {
     String path = PathKeys.joinPath(directory, PathKeys.getName(homePath));
     return index.getEntry(path).isLive()
         || (path.equals(homePath) && index.getEntry(delete.path()).isLive());
+  }
+
+  /** A restored file has its former modification time, unlike a new one with the same name. */
+  private boolean hasEarlierContent(String path, DeletedPath delete) {
+    return index.getEntry(path).getLive().stream()
+        .anyMatch(version ->
+            !(version.item() instanceof Item.File file)
+                || TimeUnit.NANOSECONDS.toMillis(file.modifiedNanos()) <= delete.timeMillis());
   }
 
   private Stream<DeleteGroup> streamGroups() {

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,16 +60,36 @@ class MassUndoScopeScenarioTest extends BaseHistoryScenarioTest {
     }
   }
 
-  @Test
-  void previewListsAFileWhosePathANewDirectoryHas() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "false, beta mv P Q; beta write P/R/plan other,              1",
+    "false, beta mv P Q; beta write P/R/plan other; beta mv P Z, 1",
+    "false, beta write P/R/plan other; beta mv P/R P/Z,          1",
+    "true,  beta mv P/R P/Z,                                     0",
+    "true,  beta write P/R/plan edit; beta mv P Q,               0"
+  })
+  void previewListsAFileWhosePathANewDirectoryHas(
+      boolean isRestored, String commands, int missingCount) throws IOException {
     for (int index = 0; index < SHEET_COUNT; index++) {
       alpha.writeText("P/S/" + index, "sheet " + index);
     }
     writeAndSync(alpha, "P/R/plan", "p");
-    runCommands("rm P/S && rm P/R; beta mv P Q; beta write P/R/plan other");
+    HistoryApi.Time time = markTime();
+    runCommands("rm P/S && rm P/R");
+    if (isRestored) {
+      restorePath(beta, "P/R", time);
+      syncAfterDelay();
+    }
+    runCommands(commands);
     long timeMillis = alpha.getProgram().listMassDeletes().getFirst().restoreTimeMillis();
 
     assertThat(alpha.awaitResult(() -> getHistory(alpha).previewUndo(timeMillis)).fileCount())
-        .isEqualTo(SHEET_COUNT + 1);
+        .isEqualTo(SHEET_COUNT + missingCount);
+    assertThat(
+            alpha.awaitResult(
+                () -> getHistory(alpha).startUndo(timeMillis, Set.of()).awaitCompletion()))
+        .satisfies(status -> assertThat(status.error()).isNull());
+    syncAfterDelay();
+    assertThat(beta.readAllTexts()).hasSize(SHEET_COUNT + 1 + missingCount);
   }
 }
