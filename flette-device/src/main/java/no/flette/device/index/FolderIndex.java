@@ -679,6 +679,8 @@ public final class FolderIndex implements FolderState, Closeable {
   public void close() throws IOException {
     mergedState.stopSlices();
     transactions.commitTransaction();
+    transactions.cancelTimer();
+    catalog.cancelRefresh();
     store.close();
   }
 

@@ -2,6 +2,7 @@ package no.flette.device.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -156,6 +157,15 @@ class FolderIndexTest {
     }
 
     assertThatIOException().isThrownBy(view::readSlice).withMessageContaining("paths changed");
+  }
+
+  @Test
+  void closedIndexOfALargeFolderRunsNoTimer() throws IOException {
+    mergeSegment(createSegment(new Dot(0, 1), DotSet.EMPTY, IntStream.range(0, 4096)));
+    mergeSegment(createSegment(new Dot(1, 1), DotSet.EMPTY, IntStream.range(4096, 8192)));
+    index.close();
+
+    assertThatNoException().isThrownBy(() -> world.runFor(Catalog.REFRESH_DELAY.multipliedBy(3)));
   }
 
   @Test

@@ -68,6 +68,7 @@ public final class Catalog {
   private boolean isRefreshScheduled;
   private boolean hasRecentChange;
   private long readRowCount;
+  private Scheduler.@Nullable Timer refreshTimer;
 
   /** The directory whose rows were deleted last, unless a row was written since. */
   private @Nullable String invalidDirectory;
@@ -174,6 +175,13 @@ public final class Catalog {
     buildersByDirectory.clear();
   }
 
+  /** Call before the store is closed. */
+  public void cancelRefresh() {
+    if (refreshTimer != null) {
+      refreshTimer.cancel();
+    }
+  }
+
   private void markSubtreesOutdated(String changedDirectory) {
     for (Subtree subtree : runningSubtrees) {
       subtree.isOutdated |= PathKeys.isWithin(changedDirectory, subtree.directory);
@@ -190,15 +198,16 @@ public final class Catalog {
 
   private void scheduleRefresh(int delayCount) {
     hasRecentChange = false;
-    scheduler.scheduleTask(
-        REFRESH_DELAY,
-        () -> {
-          if (hasRecentChange && delayCount < MAX_REFRESH_DELAY_COUNT) {
-            scheduleRefresh(delayCount + 1);
-          } else {
-            refreshRows();
-          }
-        });
+    refreshTimer =
+        scheduler.scheduleTask(
+            REFRESH_DELAY,
+            () -> {
+              if (hasRecentChange && delayCount < MAX_REFRESH_DELAY_COUNT) {
+                scheduleRefresh(delayCount + 1);
+              } else {
+                refreshRows();
+              }
+            });
   }
 
   private void refreshRows() {

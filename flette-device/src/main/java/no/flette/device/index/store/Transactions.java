@@ -111,10 +111,15 @@ public final class Transactions {
     }
   }
 
-  private void restartTimer(Duration delay, Runnable task) {
+  /** Call after the last commit, because the idle task must not use a closed store. */
+  public void cancelTimer() {
     if (timer != null) {
       timer.cancel();
     }
+  }
+
+  private void restartTimer(Duration delay, Runnable task) {
+    cancelTimer();
     timer = scheduler.scheduleTask(delay, task);
   }
 }
