@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import no.flette.cli.cluster.ClusterSpec;
 import no.flette.cli.home.Addresses;
+import no.flette.cli.home.NodeKind;
 import no.flette.cli.home.ServerSettings;
 import no.flette.cli.setup.NodeInitializer;
 import no.flette.cli.setup.SetupFiles;
@@ -77,11 +78,19 @@ final class InitCommands {
 
     @Override
     EnrollmentRequest createNode(NodeInitializer initializer) throws IOException {
-      return initializer.createServer(
-          address,
-          new ServerSettings(
-              listenAddress == null ? Addresses.getListenAddress(address) : listenAddress,
-              ClusterSpec.DEFAULT_REPAIR_AFTER));
+      Address requestedAddress =
+          listenAddress == null ? Addresses.getListenAddress(address) : listenAddress;
+      EnrollmentRequest request =
+          initializer.createServer(
+              address, new ServerSettings(requestedAddress, ClusterSpec.DEFAULT_REPAIR_AFTER));
+      Address configuredAddress = ServerSettings.readSettings(getHome()).listenAddress();
+      if (!configuredAddress.equals(requestedAddress)) {
+        printWarning(
+            "%s keeps listen = %s; to bind %s, edit it and restart the server"
+                .formatted(
+                    getHome().getConfigFile(NodeKind.SERVER), configuredAddress, requestedAddress));
+      }
+      return request;
     }
   }
 

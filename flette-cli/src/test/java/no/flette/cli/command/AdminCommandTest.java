@@ -293,6 +293,26 @@ class AdminCommandTest {
   }
 
   /** Runs {@code command}, in which '@' stands for the test's directory. */
+  @ParameterizedTest
+  @CsvSource({
+    "--address 127.0.0.1:1, false",
+    "--address 127.0.0.1:2, true",
+    "--address 127.0.0.1:1 --listen 127.0.0.1:2, true",
+    "--address 127.0.0.1:2 --listen 127.0.0.1:1, false"
+  })
+  void repeatedServerInitNamesTheListenAddressThatItKeeps(
+      String options, boolean isWarningExpected) {
+    String command = "server init --home @server --invitation @invitation ";
+    assertThat(runCommand(command + "--address 127.0.0.1:1")).isZero();
+    assertThat(output.toString()).doesNotContain("warning");
+
+    assertThat(runCommand(command + options)).isZero();
+
+    assertThat(output.toString().contains("keeps listen = 127.0.0.1:1"))
+        .as(output::toString)
+        .isEqualTo(isWarningExpected);
+  }
+
   private int runCommand(String command) {
     output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
