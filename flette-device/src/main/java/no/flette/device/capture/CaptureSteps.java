@@ -360,7 +360,7 @@ public record CaptureSteps(
     if (isReplacedFile) {
       recreations.forgetAncestors(task.path);
     }
-    Save save = renameCandidates.describeSave(task, draft);
+    Save save = renameCandidates.describeSave(task, draft).inheritRestriction();
     if (source != null && hasMovedWithDirectory(source.path, save)) {
       action.addDelete(task.path);
       action.addFileMove(source.path, task.path, draft.diskName());

@@ -7,8 +7,11 @@ import java.util.Map;
 import no.flette.core.Permissions;
 import no.flette.device.history.HistoryApi;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PermissionScenarioTest extends BaseHistoryScenarioTest {
   private static final Permissions OWNER_ONLY = Permissions.of(Permissions.OWNER_ONLY);
@@ -48,6 +51,43 @@ class PermissionScenarioTest extends BaseHistoryScenarioTest {
     writeAndSync(beta, "HR/pay", "v2");
     assertPermissions(beta, OWNER_ONLY, OWNER_ONLY);
     assertPermissions(alpha, Permissions.DEFAULT, Permissions.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void editedFileThatIsRenamedOverAnotherKeepsItsModeDespiteAUmask(
+      boolean isOwnerOnly, boolean isEditFirst) throws IOException {
+    Permissions permissions = isOwnerOnly ? OWNER_ONLY : Permissions.DEFAULT;
+    createFilesUnderUmask(permissions);
+    if (isEditFirst) {
+      beta.writeText("HR/source", "v2");
+    }
+    beta.getDisk().renameReplacing("HR/source", "HR/pay");
+    if (!isEditFirst) {
+      beta.writeText("HR/pay", "v2");
+    }
+    syncAfterDelay();
+    assertEverywhere(Map.of("HR/pay", "v2"));
+    assertPermissions(alpha, Permissions.DEFAULT, permissions);
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "bits=2")
+  void replacedFileThatIsRenamedOverAnotherKeepsItsModeDespiteAUmask() throws IOException {
+    createFilesUnderUmask(OWNER_ONLY);
+    beta.writeText("HR/source.tmp", "v2");
+    beta.getDisk().renameReplacing("HR/source.tmp", "HR/source");
+    beta.getDisk().renameReplacing("HR/source", "HR/pay");
+    syncAfterDelay();
+    assertPermissions(alpha, Permissions.DEFAULT, OWNER_ONLY);
+  }
+
+  private void createFilesUnderUmask(Permissions sourcePermissions) throws IOException {
+    beta.getDisk().restrictUmask();
+    alpha.writeText("HR/pay", "shared");
+    alpha.writeText("HR/source", "v1");
+    alpha.getDisk().setPermissions("HR/source", sourcePermissions);
+    syncAfterDelay();
   }
 
   @Test
