@@ -8,8 +8,13 @@ last write. The version or queued draft that this save replaced returns on every
 **Cause.** `FileMatcher.postdatesCopy` requires a change time within 100 ms of the modification time, to exclude [an incremental mirror](save-after-copy-matches-old-version.md).
 A later rename or `chmod` exceeds that.
 
-**Fix.** Open.
+**Fix.** The timer is gone. A mirror keeps a version's modification time, and a save does not. So a file that was modified after the copy began matches a former version only if it has
+that version's time. Otherwise it is an edit of its recorded version if it is newer than that, and else a conflict.
 
-**Test.** `slow_save_after_copy_is_undone.py`.
+**Wrong guesses.** The birth time would tell a renamed temporary file from a mirrored one, but not a save in place that a `chmod` follows, and the index keeps only a hash of it.
 
-**Cost.** None, since the code is unchanged.
+`formerVersionInAnIncrementalMirror*` gave its stale file a time that no version had, which is what a slow save leaves. It now has the version's time, as in `mirror_reverts_newer_version.py`, and expects the same tree.
+
+**Tests.** `CopiedRootScenarioTest.slowSavesAfterTheCopy*`; `slow_save_after_copy_is_undone.py`.
+
+**Cost.** If the recorded version's author has a clock that is ahead of the save, the save is now a conflict.

@@ -166,7 +166,8 @@ public final class EditMatcher {
     // it.
     boolean mayBePartial =
         stat.size() % COPY_BLOCK_BYTES == 0 && stat.size() < base.item().getFileSize();
-    if (rebuild.matcher().postdatesCopy(file)) {
+    // An incremental mirror may have read the file before its base was saved.
+    if (rebuild.matcher().postdatesCopy(file) && modifiedMillis > base.timeMillis()) {
       return mayBePartial;
     }
     return hasFormerContent.test(entry)

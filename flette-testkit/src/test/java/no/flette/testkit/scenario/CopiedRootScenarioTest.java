@@ -227,17 +227,47 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(Map.of("plan", "issued"));
   }
 
-  @Test
-  void formerVersionInAnIncrementalMirrorReplacesNothing() throws IOException {
-    runCommands("write plan first; write plan second");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowSavesAfterTheCopyMayRepeatFormerContents(boolean isInPlace) throws IOException {
+    runCommands("write plan issued && write sheet template && write settings mm");
+    runCommands("rm sheet && write settings inch");
+    runCommandsWithoutSync("pause; write plan draft");
+    runFor(SETTLE_SECONDS);
     gamma.getNode().crashNode();
     restoreRoot(gamma, new FileBackup(gamma.getDisk()));
-    gamma.writeText("plan", "first");
-    long modifiedNanos = gamma.listEntries().get("plan").modifiedNanos();
-    runFor(1);
-    try (FileHandle file = gamma.getDisk().openFile("plan", OpenMode.READ_WRITE)) {
-      file.setAttributes(modifiedNanos, false);
+    Map<String, String> saves =
+        new TreeMap<>(Map.of("plan", "issued", "sheet", "template", "settings", "mm"));
+    for (Map.Entry<String, String> save : saves.entrySet()) {
+      String path = save.getKey();
+      gamma.writeText(isInPlace ? path : "save.tmp", save.getValue());
+      runFor(1);
+      if (isInPlace) {
+        setModifiedTime(gamma, path, gamma.listEntries().get(path).modifiedNanos());
+      } else {
+        gamma.getDisk().renameReplacing("save.tmp", path);
+      }
     }
+    gamma.startProcess();
+    runCommands("resume");
+    assertEverywhere(saves);
+  }
+
+  /** The mirror's identity file is older than the former version, whose time the mirror keeps. */
+  @Test
+  void formerVersionInAnIncrementalMirrorReplacesNothing() throws IOException {
+    gamma.writeText("plan", "first");
+    long modifiedNanos =
+        gamma.listEntries().get("plan").modifiedNanos() + Duration.ofMinutes(5).toNanos();
+    setModifiedTime(gamma, "plan", modifiedNanos);
+    syncAfterDelay();
+    runCommands("write plan second");
+    gamma.getNode().crashNode();
+    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
+    assertThat(gamma.listEntries().get("plan").changeNanos()).isLessThan(modifiedNanos);
+    runFor(300);
+    gamma.writeText("plan", "first");
+    setModifiedTime(gamma, "plan", modifiedNanos);
     gamma.startProcess();
     syncAfterDelay();
     assertEverywhere(Map.of("plan", "second"));
@@ -429,6 +459,13 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     device.getDisk().replaceRoot();
     files.restoreFiles(true);
     runFor(SETTLE_SECONDS);
+  }
+
+  private static void setModifiedTime(SimulatedDevice device, String path, long modifiedNanos)
+      throws IOException {
+    try (FileHandle file = device.getDisk().openFile(path, OpenMode.READ_WRITE)) {
+      file.setAttributes(modifiedNanos, false);
+    }
   }
 
   private static boolean isOwnerOnly(SimulatedDevice device, String path) {
