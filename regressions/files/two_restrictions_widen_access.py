@@ -2,7 +2,7 @@
 
 Promise: WC2, and docs/working-copy.md: one that is renamed over another keeps the local restrictions of both, and is owner-only if those differ.
 Steps: on the laptop, `a.txt` and `b.txt` have mode 0640 and different groups. The desktop runs each command below in its own directory.
-In two of them, the laptop has freed both files before, and pins them afterwards. With --control, it frees none and each command is `mv a.txt b.txt`.
+In two of them, the laptop has freed both files before, and in the last `a.txt`. It pins them afterwards. With --control, it frees none and each command is `mv a.txt b.txt`.
 Expected: each content is readable by no group but its former one.
 Got: the other group can read it; after the rename to `b.bak` in about half of the runs.
 """
@@ -13,6 +13,7 @@ COMMANDS_BY_CASE = {
     "backup": "mv b.txt b.bak; mv a.txt b.txt",
     "evicted_overwrite": "mv a.txt b.txt",
     "evicted_exchange": "mv a.txt t; mv b.txt a.txt; mv t b.txt",
+    "evicted_after_delete": "rm b.txt; sleep 3; mv a.txt b.txt",
 }
 IS_CONTROL = "--control" in sys.argv
 
@@ -29,7 +30,7 @@ def test_renames(cluster, laptop, desktop):
         (laptop.root / path).chmod(0o640)
     cluster.wait_for_sync()
     if not IS_CONTROL:
-        for path in paths[2:]:
+        for path in paths[2:-1]:
             laptop.run_command("free", f"a/{path}")
     for case_name, command in COMMANDS_BY_CASE.items():
         subprocess.run(["bash", "-ec", "mv a.txt b.txt" if IS_CONTROL else command], cwd=desktop.root / case_name, check=True)

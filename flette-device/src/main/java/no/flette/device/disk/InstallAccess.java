@@ -157,35 +157,42 @@ public final class InstallAccess {
   private boolean tryInheritFromSource(
       String entryPath, String diskPath, @Nullable LocalFile previous, LocalFile next)
       throws IOException {
+    List<String> restrictedPaths = new ArrayList<>();
+    boolean isOwnerOnly = false;
     for (Predecessor source : listSources(diskPath, previous, next)) {
       FileStat stat = fileSystem.statPath(source.diskPath());
-      if (stat == null
-          || stat.type() != next.snapshot().stat().type()
-          || getShownPermissions(source.file()).isOwnerOnly()) {
-        continue;
-      }
-      if (stat.permissions().isOwnerOnly() || fileSystem.hasRestrictedAccess(source.diskPath())) {
-        Permissions permissions =
-            previous == null ? getShownPermissions(next) : keepRestrictions(next, previous);
-        boolean isOwnerOnly =
-            stat.permissions().isOwnerOnly()
-                || hasOtherRestriction(listOwnModels(diskPath, previous, next), source);
-        fileSystem.inheritAccess(
-            entryPath,
-            source.diskPath(),
-            Permissions.of(permissions.bits() | (isOwnerOnly ? Permissions.OWNER_ONLY : 0)));
-        return true;
+      if (stat != null
+          && stat.type() == next.snapshot().stat().type()
+          && !getShownPermissions(source.file()).isOwnerOnly()
+          && (stat.permissions().isOwnerOnly()
+              || fileSystem.hasRestrictedAccess(source.diskPath()))) {
+        restrictedPaths.add(source.diskPath());
+        isOwnerOnly |= stat.permissions().isOwnerOnly();
       }
     }
-    return false;
+    if (restrictedPaths.isEmpty()) {
+      return false;
+    }
+    String sourcePath = restrictedPaths.removeFirst();
+    isOwnerOnly =
+        isOwnerOnly
+            || hasOtherRestriction(restrictedPaths, sourcePath)
+            || hasOtherRestriction(listOwnModels(diskPath, previous, next), sourcePath);
+    Permissions permissions =
+        previous == null ? getShownPermissions(next) : keepRestrictions(next, previous);
+    fileSystem.inheritAccess(
+        entryPath,
+        sourcePath,
+        Permissions.of(permissions.bits() | (isOwnerOnly ? Permissions.OWNER_ONLY : 0)));
+    return true;
   }
 
-  private boolean hasOtherRestriction(List<String> modelPaths, Predecessor source)
+  private boolean hasOtherRestriction(List<String> modelPaths, String sourcePath)
       throws IOException {
     for (String path : modelPaths) {
       if (fileSystem.statPath(path) != null
           && fileSystem.hasRestrictedAccess(path)
-          && !fileSystem.hasEqualAccess(path, source.diskPath())) {
+          && !fileSystem.hasEqualAccess(path, sourcePath)) {
         return true;
       }
     }
@@ -210,7 +217,7 @@ public final class InstallAccess {
 
   /**
    * A source may be removed or evicted first, and is then only a template. So may a file that moves
-   * to the name of {@code previous}.
+   * to the name of {@code previous}, or of a removed predecessor.
    */
   private List<Predecessor> listSources(
       String diskPath, @Nullable LocalFile previous, LocalFile next) {
@@ -221,11 +228,13 @@ public final class InstallAccess {
     List<FileId> nodes = new ArrayList<>(streamSourceNodes(next).toList());
     if (previous != null) {
       nodes.removeAll(streamSourceNodes(previous).toList());
-      if (next.snapshot().isFile()) {
-        next.listNodes().stream()
-            .filter(node -> !previous.listNodes().contains(node))
-            .forEach(nodes::add);
-      }
+    }
+    Predecessor predecessor = predecessorsByPath.get(diskPath);
+    LocalFile replaced = previous != null || predecessor == null ? previous : predecessor.file();
+    if (replaced != null && next.snapshot().isFile()) {
+      next.listNodes().stream()
+          .filter(node -> !replaced.listNodes().contains(node))
+          .forEach(nodes::add);
     }
     return Stream.concat(
             sources.stream(),
