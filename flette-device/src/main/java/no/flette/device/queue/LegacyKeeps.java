@@ -59,7 +59,8 @@ public final class LegacyKeeps {
 
   /**
    * By version, the files that this device has renamed, from the merge of a checkpoint beyond the
-   * history until the next pass. An earlier release collects a rename that a delete has met.
+   * history until the next pass, also across a stop. An earlier release collects a rename that a
+   * delete has met.
    */
   private final Map<Dot, List<String>> renamedPathsByDot = new HashMap<>();
 
@@ -75,6 +76,7 @@ public final class LegacyKeeps {
     this.tables = index.getJournal().getQueueTable().getLegacyTables();
     this.queue = queue;
     this.hasKeeps = !tables.listKeeps(null, 1).isEmpty();
+    tables.listOwnRenames().forEach(keep -> addRenamedPaths(keep.version()));
   }
 
   /** Notes a segment that the present task merges. */
@@ -99,9 +101,14 @@ public final class LegacyKeeps {
                   record.change() instanceof Change.Location move
                       && move.shownDots().containsDot(version.dot())
                       && record.author().equals(context.deviceName()))) {
-        renamedPathsByDot.put(version.dot(), index.listLocalPaths(version.node()));
+        tables.putOwnRename(keep);
+        addRenamedPaths(version);
       }
     }
+  }
+
+  private void addRenamedPaths(Version version) {
+    renamedPathsByDot.put(version.dot(), index.listLocalPaths(version.node()));
   }
 
   /** Examines all stored KEEPs in later tasks, as after a start or the merge of a checkpoint. */
@@ -168,6 +175,7 @@ public final class LegacyKeeps {
 
   /** Without the record of the rename, nothing tells a concurrent delete from a later one. */
   private void withholdIfDeleted(Dot dot) {
+    tables.removeOwnRename(dot);
     for (String path :
         Objects.requireNonNullElse(renamedPathsByDot.remove(dot), List.<String>of())) {
       LocalFile row = index.getEntry(path).local();

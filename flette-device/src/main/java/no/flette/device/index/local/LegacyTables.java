@@ -40,9 +40,7 @@ public final class LegacyTables {
 
   /** Stores the KEEP that a rename in log format 2 did not publish. */
   public void putKeep(Change.Keep keep) {
-    RowWriter row = new RowWriter();
-    RecordRows.writeChange(row, keep, 0);
-    putRow(Table.LEGACY_KEEPS.getKey(keep.version().dot(), ""), row);
+    putKeep(Table.LEGACY_KEEPS, keep);
   }
 
   /** Pages through the KEEPs by their version's dot. The first page follows null. */
@@ -60,7 +58,32 @@ public final class LegacyTables {
   }
 
   public void removeKeep(Dot versionDot) {
-    store.deleteKey(Table.LEGACY_KEEPS.getKey(versionDot, ""));
+    removeKeep(Table.LEGACY_KEEPS, versionDot);
+  }
+
+  /** Stores the KEEP of an own rename whose record the merge of a checkpoint may remove. */
+  public void putOwnRename(Change.Keep keep) {
+    putKeep(Table.LEGACY_RENAMES, keep);
+  }
+
+  public List<Change.Keep> listOwnRenames() {
+    return Table.LEGACY_RENAMES.scanAll(store).stream()
+        .map(row -> decodeKeep(row.value()))
+        .toList();
+  }
+
+  public void removeOwnRename(Dot versionDot) {
+    removeKeep(Table.LEGACY_RENAMES, versionDot);
+  }
+
+  private void putKeep(Table table, Change.Keep keep) {
+    RowWriter row = new RowWriter();
+    RecordRows.writeChange(row, keep, 0);
+    putRow(table.getKey(keep.version().dot(), ""), row);
+  }
+
+  private void removeKeep(Table table, Dot versionDot) {
+    store.deleteKey(table.getKey(versionDot, ""));
     transactions.markDirty();
   }
 

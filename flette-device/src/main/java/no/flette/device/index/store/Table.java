@@ -58,6 +58,7 @@ public enum Table {
   LEGACY_SPOOL('s'),
   LEGACY_SUCCESSORS('<', Role.MERGED),
   LEGACY_KEEPS('>', Role.MERGED),
+  LEGACY_RENAMES('=', Role.MERGED),
   DELAYED_SAVES('S'),
 
   RETAINED_FILES('h'),
