@@ -25,6 +25,9 @@ Refusing `/tmp/...` and `/media/...`: both are common anchored rules.
 Applying each suffix of such a rule was rejected: `/data/raw/*.csv` would silently ignore every top-level table until `data` exists.
 `UndecidableCaseScenarioTest.ruleWithAnotherRoot*` shows that the other devices have the same evidence for both meanings.
 
+**Failed attempt.** A prototype refused every anchored rule of three or more names below `/data`, `/export`, `/opt`, `/root`, `/tmp`, `/usr` or `/var`. The test's file was then blocked, with a message.
+But the other history of that comparison failed: a valid rule blocked its folder's new files on every device, as `/data/raw/*.csv` would after an upgrade. A root such as `/projects/x` would still leak, so it was not kept.
+
 **Cost.** Rules, selections and the paths that they are matched with are also scanned for those characters. Not measured.
 
 **Test.** `PathFilterTest`, `DeviceSettingsTest`, `PastedNameScenarioTest`.

@@ -17,7 +17,11 @@ that time would be withheld, and deleted elsewhere.
 
 **Open.** A file that is created there and moved out before its event is handled, or during a stop, looks like any new file.
 `UndecidableCaseScenarioTest.moveOutOfAWithheld*` shows that a save by a rename outside the directory leaves the same evidence. Equal times of file and directory would show only the last such move.
-The one safe outcome is to withhold every file that was created while a withheld directory changed. That was rejected, because ordinary new files would stay unsynced with no failed wait.
+The one safe outcome is to withhold every file that was created while a withheld directory changed.
+
+**Failed attempt.** A prototype withheld each unindexed file whose change time preceded both the start and a withheld directory's modification time. The expected failure then passed.
+But after `mv plan ground`, a new `notes` and a save in the withheld directory during one stop, the other devices had neither file, `plan` was deleted, and the waits succeeded.
+Exempting synced inodes would repair the rename, but not `notes`, whose evidence equals that of the leak. That trades a file that its user has moved out for a wrong answer in plain use, so it was not kept.
 
 **Tests.** `WithheldEntryScenarioTest`: `recentFile*`, `syncedEntryReturns*`, `changesInAWithheld*`, and the expected failure `fileThatIsCreatedAndMovedOut*`.
 The simulated disk counts no links, so only `saved_file_leaves_withheld_directory.py link` shows that half.
