@@ -2,7 +2,7 @@
 
 Promise: docs/claims.md (CL1): a claim makes the file read-only on colleagues' computers.
 Steps: the laptop runs `cp -al` on one directory before the desktop claims its plan.dwg, and on another one afterwards.
-With --control, it runs `cp -a`.
+With --control, it runs `cp -a`. With --other-folder, the links are in folder b.
 Expected: both claimed files are read-only on the laptop. After the release, every name is writable on both devices.
 """
 from harness import *
@@ -13,7 +13,8 @@ def is_writable(path):
 
 
 def copy_directory(device, name):
-    subprocess.run(["cp", "-a" if "--control" in sys.argv else "-al", name, name + "-snapshot"], cwd=device.root, check=True)
+    target = (device.second_root if "--other-folder" in sys.argv else device.root) / f"{name}-snapshot"
+    subprocess.run(["cp", "-a" if "--control" in sys.argv else "-al", name, target], cwd=device.root, check=True)
 
 
 def test_hard_links(cluster, laptop, desktop):
