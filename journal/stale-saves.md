@@ -34,6 +34,7 @@ copy", and narrows that only for open documents. A backup or a virus scanner rea
 | A program reads `notes.txt` and exits. Later a script overwrites the next version. | An editor reads it, and later saves its buffer. | `staleSaveEqualsAnExport*` |
 | The editor reloads. | A preview reads the new version. | `previewEquals*` |
 | The editor reloads, on a volume without access times. | It does not. | `*WithoutAccessTimes` |
+| Another drawing has lock files during two stops, and a script overwrites `a.dwg` in the second. | They are those of `a.dwg`, whose editor saves its buffer. | `lockFilesDuringTwoStops*` |
 | During a stop, `a.psd` is deleted and `b.psd` created. | It is renamed, and the stale buffer replaces `b.psd`. | `renameAndStaleSave*` |
 
 The replaced version stays in the history. Only the identity of the processes differs in the first two, and no unprivileged interface reports it. `lockless_types` is the user's statement

@@ -16,7 +16,9 @@ and not the last stop needs no stored time, and covers several restarts. Such a 
 that precedes it is still there, unless the access time proves a read before the save. Only a save in place keeps that time, so a save by rename conflicts even after a reload.
 
 **Open.** If the lock file is gone again at the second start, nothing shows that one ever existed. A conflict would flag every edit during a stop of a file that a
-colleague has saved since an earlier restart, which the simulator's P2 rejects.
+colleague has saved since an earlier restart, which the simulator's P2 rejects. `UndecidableCaseScenarioTest#lockFilesDuringTwoStops*` shows an export that leaves the same evidence on all three systems.
+A narrower attempt took a save in place for a stale one if its directory had changed since. The expected failure then passed, but an ordinary overwrite that any new file followed became a conflict
+(the row `save:other.txt` of `#staleSaveDuringASecondStop*`), so it was not kept.
 
 "Save As" over an unread version also writes under a lock file without a read, and so conflicts although no earlier version was open. The access time of the replaced file could exclude only
 a document that nobody has read since its install, and that this device has not saved. It was not used: any other document keeps the conflict, and a wrong exclusion would lose a version.
