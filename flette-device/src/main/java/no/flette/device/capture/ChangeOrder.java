@@ -1,6 +1,9 @@
 package no.flette.device.capture;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -63,7 +66,7 @@ public record ChangeOrder(
                 !other.equals(task)
                     && !other.equals(partner)
                     && !other.isStalled()
-                    && !table.awaitsTask(/* task= */ other, /* other= */ task))
+                    && !awaitsCapture(other, task))
             .map(other -> other.path)
             .findFirst()
             .orElse(null),
@@ -84,6 +87,27 @@ public record ChangeOrder(
         renamedFrom == null || ownerPath == null
             ? null
             : findMovingOwner(task, renamedFrom, ownerPath));
+  }
+
+  /**
+   * Like {@link PathTable#awaitsTask}, but it also follows the wait of a replaced directory for the
+   * changes of its children, which names no path.
+   */
+  private boolean awaitsCapture(PathTask waiter, PathTask awaited) {
+    Set<PathTask> visited = new HashSet<>();
+    Deque<PathTask> pending = new ArrayDeque<>(List.of(waiter));
+    while (!pending.isEmpty() && !visited.contains(awaited)) {
+      PathTask next = pending.pop();
+      if (!visited.add(next)) {
+        continue;
+      }
+      if (next.isWaitingFor(WaitCondition.CHILD_CHANGES)) {
+        pending.addAll(table.getRowChanges().listTasks(next.path));
+      } else {
+        Stream.ofNullable(table.findAwaitedTask(next)).forEach(pending::add);
+      }
+    }
+    return visited.contains(awaited);
   }
 
   /**

@@ -111,12 +111,16 @@ public final class PathTable {
     Set<PathTask> visited = new HashSet<>();
     PathTask next = task;
     while (next != null && !next.equals(other) && visited.add(next)) {
-      next =
-          next.wait == null || next.wait.paths().isEmpty()
-              ? null
-              : findTask(next.wait.paths().getLast());
+      next = findAwaitedTask(next);
     }
     return other.equals(next);
+  }
+
+  /** Returns the task of the last path that the wait of {@code task} names. */
+  public @Nullable PathTask findAwaitedTask(PathTask task) {
+    return task.wait == null || task.wait.paths().isEmpty()
+        ? null
+        : findTask(task.wait.paths().getLast());
   }
 
   public List<PathTask> listCopyTasks(String ownerPath) {
