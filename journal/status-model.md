@@ -12,6 +12,7 @@
 | With that fix | 910,001 to 910,400 | 1: [`drained` with partial shares](bugs/drained-counts-partial-shares.md) |
 | a2cae6d1, with both fixes | 920,001 to 920,600, not used for a fix | 0 |
 | ca7eef39 | 930,001 to 930,200, not used for a fix | 0 |
+| d8f77ea4 | 941,001 to 941,200, not used for a fix | 0 |
 
 Seeds 1 to 3, which were all that CI ran, pass on 045537e3. It now also runs the seven that failed.
 None of the 40 seeds shows 045537e3's fault of `drained` with sites; a directed test in the same class does. The model has no milestones, partitions or power losses.
