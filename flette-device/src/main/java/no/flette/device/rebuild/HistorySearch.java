@@ -57,6 +57,9 @@ public final class HistorySearch {
   /** The unmatched paths that files have moved to. A second pass visits their versions there. */
   private final Map<FileId, Set<String>> movedPathsById = new HashMap<>();
 
+  /** By unmatched path, the touch that has its file's time. A second pass applies it. */
+  private final Map<String, Change.Attribute> touchesByPath = new HashMap<>();
+
   /** Caches the projected path of each visited directory. */
   private final Map<FileId, String> directoryPathsById = new HashMap<>();
 
@@ -94,7 +97,7 @@ public final class HistorySearch {
                 .thenCompose(_ -> visitLog())
                 .thenCompose(_ -> visitBases())
                 .thenCompose(_ ->
-                    movedPathsById.isEmpty()
+                    movedPathsById.isEmpty() && touchesByPath.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : visitLog().thenCompose(_ -> visitBases())),
             _ -> result.complete(startMillis),
@@ -202,12 +205,32 @@ public final class HistorySearch {
                   .computeIfAbsent(chain.getNode(), _ -> new LinkedHashSet<>())
                   .add(path));
     }
+    if (record.change() instanceof Change.Attribute touch && touch.versionDot() != null) {
+      listShownPaths(chain).forEach(path -> addTouch(path, touch));
+    }
     Version version = record.findVersion();
     if (version != null) {
       Version shown = version.withPermissions(Link.combinePermissions(List.of(chain.link())));
       listShownPaths(chain)
-          .forEach(path -> listener.onVersion(path, createView(path, chain, shown), record));
+          .forEach(path ->
+              listener.onVersion(path, createView(path, chain, applyTouch(path, shown)), record));
     }
+  }
+
+  private void addTouch(String path, Change.Attribute touch) {
+    LocalFile file = index.getEntry(path).local();
+    if (file != null
+        && file.hasUnknownBase()
+        && file.snapshot().stat().modifiedNanos() == touch.modifiedNanos()) {
+      touchesByPath.put(path, touch);
+    }
+  }
+
+  private Version applyTouch(String path, Version version) {
+    Change.Attribute touch = touchesByPath.get(path);
+    return touch != null && version.dot().equals(touch.versionDot())
+        ? version.withModifiedNanos(touch.modifiedNanos())
+        : version;
   }
 
   /** A match with such a record would move its user's file back to the directory's old name. */

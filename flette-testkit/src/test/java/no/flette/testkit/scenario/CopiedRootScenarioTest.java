@@ -254,9 +254,13 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
   }
 
   /** The mirror's identity file is older than the former version, whose time the mirror keeps. */
-  @Test
-  void formerVersionInAnIncrementalMirrorReplacesNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerVersionInAnIncrementalMirrorReplacesNothing(boolean isTouched) throws IOException {
     gamma.writeText("plan", "first");
+    if (isTouched) {
+      syncAfterDelay();
+    }
     long modifiedNanos =
         gamma.listEntries().get("plan").modifiedNanos() + Duration.ofMinutes(5).toNanos();
     setModifiedTime(gamma, "plan", modifiedNanos);
