@@ -104,15 +104,7 @@ public final class ProtectedFiles {
       examinedPaths.add(path);
     }
     for (String path : examinedPaths) {
-      runLogged(
-          path,
-          () -> {
-            if (paths.contains(path)) {
-              listFile(path);
-            } else if (!isHardLinkOfAny(path, paths)) {
-              unprotectFile(path);
-            }
-          });
+      runLogged(path, paths.contains(path) ? () -> listFile(path) : () -> unprotectFile(path));
     }
     storedList.writeList(protections);
     for (Protection protection : protections) {
@@ -219,21 +211,6 @@ public final class ProtectedFiles {
       fileSystem.setOwnerWritable(path, false);
       replaceEntries(path, stat, State.APPLIED);
     }
-  }
-
-  /** Returns whether {@code path} shares its inode, and so its mode, with one of {@code paths}. */
-  private boolean isHardLinkOfAny(String path, Set<String> paths) throws IOException {
-    FileStat stat = statFile(path);
-    if (stat == null || stat.linkCount() < 2 || stat.inode() == 0) {
-      return false;
-    }
-    for (String otherPath : paths) {
-      FileStat other = statFile(otherPath);
-      if (other != null && other.inode() == stat.inode()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void unprotectFile(String path) throws IOException {
