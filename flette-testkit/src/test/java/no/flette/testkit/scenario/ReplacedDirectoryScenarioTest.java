@@ -297,6 +297,19 @@ class ReplacedDirectoryScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "E/a")
+  void directoryWithOnlyNewFilesIsNoRecreationWithoutInodes() throws IOException {
+    stopWindowsDeviceAfterWriting("D/a");
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("D", "E");
+    beta.getDisk().deleteFile("D/a");
+    beta.writeText("D/n", "second");
+
+    resumeDevices();
+    assertEverywhere(Map.of("E/n", "second"));
+  }
+
+  @Test
   void copyBesideADirectoryStaysInItsRenamedParentIfBothNamesAreUsedAgain() throws IOException {
     setPaused(beta, true);
     beta.getDisk().createDirectories("D/e");
