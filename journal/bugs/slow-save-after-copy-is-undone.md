@@ -14,6 +14,7 @@ that version's time. Otherwise it is an edit of its recorded version if it is ne
 **Wrong guesses.** The birth time would tell a renamed temporary file from a mirrored one, but not a save in place that a `chmod` follows, and the index keeps only a hash of it.
 
 `formerVersionInAnIncrementalMirror*` gave its stale file a time that no version had, which is what a slow save leaves. It now has the version's time, as in `mirror_reverts_newer_version.py`, and expects the same tree.
+That first dropped a real history: the time can be that of a `touch`, and [the fix lost a version there](mirror-of-touched-file-reverts-newer-version.md). The test now has that case too.
 
 **Tests.** `CopiedRootScenarioTest.slowSavesAfterTheCopy*`; `slow_save_after_copy_is_undone.py`.
 

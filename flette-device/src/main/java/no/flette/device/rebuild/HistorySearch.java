@@ -27,6 +27,7 @@ import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.rows.Entry;
 import no.flette.device.index.rows.LocalFile;
+import no.flette.device.index.rows.Snapshot;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -221,7 +222,7 @@ public final class HistorySearch {
     LocalFile file = index.getEntry(path).local();
     if (file != null
         && file.hasUnknownBase()
-        && file.snapshot().stat().modifiedNanos() == touch.modifiedNanos()) {
+        && Snapshot.hasModifiedTime(file.snapshot().stat(), touch.modifiedNanos())) {
       touchesByPath.put(path, touch);
     }
   }

@@ -255,8 +255,9 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
 
   /** The mirror's identity file is older than the former version, whose time the mirror keeps. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void formerVersionInAnIncrementalMirrorReplacesNothing(boolean isTouched) throws IOException {
+  @CsvSource({"false, 1", "true, 1", "false, 1000000000", "true, 1000000000"})
+  void formerVersionInAnIncrementalMirrorReplacesNothing(boolean isTouched, long precisionNanos)
+      throws IOException {
     gamma.writeText("plan", "first");
     if (isTouched) {
       syncAfterDelay();
@@ -271,7 +272,7 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     assertThat(gamma.listEntries().get("plan").changeNanos()).isLessThan(modifiedNanos);
     runFor(300);
     gamma.writeText("plan", "first");
-    setModifiedTime(gamma, "plan", modifiedNanos);
+    setModifiedTime(gamma, "plan", modifiedNanos - modifiedNanos % precisionNanos);
     gamma.startProcess();
     syncAfterDelay();
     assertEverywhere(Map.of("plan", "second"));

@@ -98,12 +98,17 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
     if (isDirectory()) {
       return stat.permissions().matchesRecorded(current.permissions());
     }
-    long differenceNanos = Math.abs(current.modifiedNanos() - stat.modifiedNanos());
     return current.permissions().bits() == (stat.permissions().bits() & Permissions.ALL_BITS)
-        && (differenceNanos == 0
-            || TIMESTAMP_PRECISIONS_NANOS.stream()
-                .anyMatch(precision ->
-                    differenceNanos < precision && current.modifiedNanos() % precision == 0));
+        && hasModifiedTime(current, stat.modifiedNanos());
+  }
+
+  /** Returns whether {@code current} has the time {@code modifiedNanos}, exact or rounded. */
+  public static boolean hasModifiedTime(FileStat current, long modifiedNanos) {
+    long differenceNanos = Math.abs(current.modifiedNanos() - modifiedNanos);
+    return differenceNanos == 0
+        || TIMESTAMP_PRECISIONS_NANOS.stream()
+            .anyMatch(precision ->
+                differenceNanos < precision && current.modifiedNanos() % precision == 0);
   }
 
   /** Returns whether {@code current} shows no sign of a change since this observation. */
