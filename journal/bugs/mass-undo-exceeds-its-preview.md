@@ -18,4 +18,4 @@ creates one. A file that it finds there now counts as returned only if its modif
 
 **Cost.** A file that is restored, edited, and renamed with its restored directory counts as missing. One lookup per missing ancestor of each deleted file. Files that a user copies to the old name of a renamed directory do not end the notice. Derived from the code.
 
-**Test.** `MassUndoScopeScenarioTest#previewListsAFile*`, the script, and `mass_undo_exceeds_preview_after_second_rename.py`.
+**Test.** `MassUndoScopeScenarioTest#previewListsAFile*`, the script, and `mass_undo_exceeds_preview_after_second_rename.py`, which also shows [an open bug](reused-home-path-revives-deleted-file.md) now and then.

@@ -5,7 +5,7 @@ Steps: a user deletes `Drawings/Current` (130 files) and `Drawings/Rejected` (20
 creates a new `Drawings/Rejected` with the same file names, and renames that `Drawings` to `Permit`. The script sends the
 dialog's requests, and ticks only `Current`.
 Expected: "Restore 130 files" restores those of `Current`.
-Got: the dialog has no row for `Rejected`, the notice counts its 20 files as returned, and the undo restores 150.
+Got: in some runs, the undo also restores files of the unticked `Rejected`.
 Control (--control): the new `Drawings` is not renamed.
 """
 from harness import *

@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.testkit.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +60,30 @@ class MassUndoScopeScenarioTest extends BaseHistoryScenarioTest {
       restorePath(beta, "P/S", new HistoryApi.Time(timeMillis, true, false));
       assertEverywhere(expected);
     }
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "unticked files")
+  void undoOmitsAnUntickedDirectoryWhoseNamesWereReused() throws IOException {
+    for (int index = 0; index < SHEET_COUNT; index++) {
+      alpha.writeText("P/S/" + index, "sheet " + index);
+      alpha.writeText("P/R/" + index, "rejected " + index);
+    }
+    cluster.awaitSynced();
+    runCommands("rm P/S && rm P/R; beta mv P Q");
+    for (int index = 0; index < SHEET_COUNT; index++) {
+      beta.writeText("P/R/" + index, "new " + index);
+      cluster.awaitSynced();
+    }
+    runFor(5);
+    runCommands("beta mv P Z");
+    long timeMillis = alpha.getProgram().listMassDeletes().getFirst().restoreTimeMillis();
+
+    alpha.awaitResult(() -> getHistory(alpha).startUndo(timeMillis, Set.of("R")).awaitCompletion());
+
+    assertThat(alpha.readAllTexts().entrySet())
+        .as("unticked files")
+        .noneMatch(file -> file.getKey().startsWith("Q/R/"));
   }
 
   @ParameterizedTest

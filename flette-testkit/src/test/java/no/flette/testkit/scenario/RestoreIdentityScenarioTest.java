@@ -15,6 +15,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,27 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
   void singleFileOfAQuicklyReplacedOwnerOnlyDirectoryReturnsOwnerOnly() throws IOException {
     fileOfAReplacedOwnerOnlyDirectoryReturnsOwnerOnly(
         "rm Current && mv Next Current", "Current/salaries", "Current/salaries");
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "files after the restore")
+  void restoreAfterAQuickReplacementAndARenameHasEachFileOnce() throws IOException {
+    restoreAfterAReplacementAndARenameHasEachFileOnce("rm Cur && mv Next Cur; mv Cur Done");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "rm Cur; mv Next Cur; mv Cur Done")
+  void restoreAfterAReplacementAndARenameHasEachFileOnce(String commands) throws IOException {
+    writeFiles(alpha, Map.of("Cur/plan", "old", "Next/plan", "new", "Next/section", "section"));
+    HistoryApi.Time time = markTime();
+    runCommands(commands);
+
+    assertThat(restorePath(alpha, "", time).skipped()).isEmpty();
+
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts())
+        .as("files after the restore")
+        .isEqualTo(Map.of("Cur/plan", "old", "Done/plan", "new", "Done/section", "section"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -53,11 +54,13 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   /**
    * What {@code beta} removed while or after {@code gamma} renamed it offline. Without that rename
-   * the delete stands, and the undo must list a path as changed.
+   * the delete stands, and the undo must list that file as changed.
    */
   private final Set<String> concurrentlyRemovedTexts = new TreeSet<>();
 
   private final Set<String> textsMovedOffline = new TreeSet<>();
+
+  private final Map<String, Set<String>> namesByText = new TreeMap<>();
 
   private int pagePathCount;
 
@@ -141,6 +144,12 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
           concurrentTexts.contains(actual.getOrDefault(path, ""))
               || touchedPaths.stream()
                   .anyMatch(touched -> PathKeys.isWithin(touched, CopyNames.removeMarker(path)));
+      // A save below a directory explains that it exists, but not that it is open.
+      isConcurrent &=
+          former == null
+              || present == null
+              || former.type() != FileStat.Type.DIRECTORY
+              || present.type() != FileStat.Type.DIRECTORY;
       assertThat(isRestored || isNamed || isConcurrent)
           .as("%s in %s after %s", path, actual, description)
           .isTrue();
@@ -268,9 +277,8 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
     cluster.awaitSynced();
     String description =
         "%s\n%s\n%s".formatted(String.join("; ", commands), preview.paths(), status.paths());
-    if (status.counts().changedSince() > 0) {
-      survivors.removeAll(concurrentlyRemovedTexts);
-    }
+    survivors.removeIf(
+        text -> concurrentlyRemovedTexts.contains(text) && isListedAsChanged(text, status));
     assertThat(beta.readAllTexts().values()).as("%s", description).containsAll(survivors);
     assertThat(describeEntries(beta.getDisk(), ""))
         .as("%s", description)
@@ -280,6 +288,25 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
       assertThat(status.counts().skipped() > 0 || alpha.readAllTexts().equals(recorded))
           .as("%s in %s instead of %s", description, alpha.readAllTexts(), recorded)
           .isTrue();
+    }
+  }
+
+  /** A directory above a deleted file may have moved since, so this compares the file's names. */
+  private boolean isListedAsChanged(String text, UndoStatus status) {
+    return status.paths().stream()
+        .filter(outcome -> outcome.outcome() == UndoStatus.Outcome.CHANGED_SINCE)
+        .map(outcome -> PathKeys.getName(outcome.path()))
+        .anyMatch(namesByText.getOrDefault(text, Set.of())::contains);
+  }
+
+  private void recordNames() throws IOException {
+    for (SimulatedDevice device : List.of(beta, gamma)) {
+      device
+          .readAllTexts()
+          .forEach((path, text) ->
+              namesByText
+                  .computeIfAbsent(text, _ -> new TreeSet<>())
+                  .add(PathKeys.getName(CopyNames.removeMarker(path))));
     }
   }
 
@@ -323,6 +350,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
 
   private void runActions(int count, boolean hasColleague) throws IOException {
     for (int index = 0; index < count; index++) {
+      recordNames();
       boolean isOffline = hasColleague && random.nextInt(4) == 0;
       SimulatedDevice device = isOffline || !hasColleague || random.nextBoolean() ? gamma : beta;
       String command = drawCommand(device, "text");
@@ -335,6 +363,7 @@ class RestoreModelTest extends BaseMilestoneScenarioTest {
         Map<String, String> moved = gamma.readAllTexts();
         moved.entrySet().removeAll(before.entrySet());
         textsMovedOffline.addAll(moved.values());
+        recordNames();
         addRemovedTexts(removedTexts);
         runCommands("resume");
       } else if (!command.isEmpty()) {
