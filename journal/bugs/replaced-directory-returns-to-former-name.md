@@ -18,6 +18,6 @@ The rename's guarded KEEPs have the new name, and the delete of a vanished direc
 | Save the old node again | It would stay beside its successor, and a restore tells a replacement by that delete. |
 | State the name in a KEEP or a `chmod` of each such file | The KEEP undoes a concurrent delete. Neither matches an action of the user (I10). |
 
-**Cost.** None: the deletes of the files replace the KEEPs, which a COLLECT did before.
+**Cost.** The KEEPs of the remaining files are now enabled, so they [undo a delete that was concurrent with the rename](replaced-directory-undoes-concurrent-delete.md).
 
 **Test.** `RenamedThenReplacedScenarioTest`, whose `fileThatWasCreatedDuringTheRename*` is expected to fail; `replaced_directory_returns_to_former_name.py`.

@@ -97,6 +97,18 @@ class RenamedThenReplacedScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(expected);
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "Final/plan")
+  void deleteThatPrecedesTheRenameAppliesToAFileOfBothDirectories() throws IOException {
+    runCommands("write Draft/plan v1 && write Draft/other other && write New/notes notes");
+    runCommandsWithoutSync("beta pause; beta rm Draft/plan; mv Draft Final");
+    runCommands(
+        "mv Final/plan New/plan && mv Final/other New/other && rm Final && mv New Final;"
+            + " beta resume");
+
+    assertEverywhere(Map.of("Final/other", "other", "Final/notes", "notes"));
+  }
+
   private boolean hasFormerName() {
     return cluster.getDevices().stream()
         .map(SimulatedDevice::listEntries)
