@@ -22,13 +22,16 @@ public final class Transactions {
   private static final Duration COMMIT_DELAY = Duration.ofMillis(100);
   private static final Duration IDLE_DELAY = Duration.ofSeconds(10);
 
+  /** Bounds the heap of a transaction whose commit timer is behind a backlog of other timers. */
+  private static final int MAX_WRITE_COUNT = 16_384;
+
   private final Scheduler scheduler;
   private final KeyValueStore store;
   private final Runnable beforeCommit;
   private final Runnable onIdle;
   private Supplier<Runnable> syncEpilogues = () -> () -> {};
   private Runnable syncJournal = () -> {};
-  private boolean isDirty;
+  private long writeCount;
   private @Nullable UncheckedIOException failure;
   private Scheduler.@Nullable Timer timer;
 
@@ -82,9 +85,11 @@ public final class Transactions {
   }
 
   public void markDirty() {
-    if (!isDirty) {
-      isDirty = true;
+    writeCount++;
+    if (writeCount == 1) {
       restartTimer(COMMIT_DELAY, this::commitTransaction);
+    } else if (writeCount == MAX_WRITE_COUNT) {
+      scheduler.execute(this::commitTransaction);
     }
   }
 
@@ -96,7 +101,7 @@ public final class Transactions {
     if (failure != null) {
       throw failure;
     }
-    if (isDirty) {
+    if (writeCount > 0) {
       try {
         beforeCommit.run();
         store.commitWrites();
@@ -105,7 +110,7 @@ public final class Transactions {
         scheduler.execute(this::commitTransaction);
         throw e;
       }
-      isDirty = false;
+      writeCount = 0;
       scheduler.pauseDeferredTasks(store.getBackpressure());
       restartTimer(IDLE_DELAY, onIdle);
     }
