@@ -139,6 +139,24 @@ class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(messagePart = "skipped paths")
+  void listsAnImpliedDirectoryWhoseNameAFileHas() throws IOException {
+    writeAndSync(alpha, "E/a", "a");
+    runCommands("pause; mv E/a E/b; beta rm E; resume");
+    long timeMillis = markTime().timeMillis();
+    runCommands("mv E/b b; rm E; write E file");
+
+    RestoreStatus status =
+        restorePath(alpha, "", new HistoryApi.Time(timeMillis, false, false, true, false));
+
+    assertThat(status.skipped()).extracting(HistoryApi.SkippedPath::path).contains("E/b");
+    assertThat(status.skipped())
+        .extracting(HistoryApi.SkippedPath::path)
+        .as("skipped paths")
+        .contains("E");
+  }
+
+  @Test
   void secondRestoreReplacesTheFileThatGotItsFormerDirectoryBack() throws IOException {
     alpha.writeText("site/draft/plan.dwg", "v1");
     long firstMillis = markTime().timeMillis();
