@@ -6,11 +6,12 @@
 
 **Cause.** `ClaimProtection.unprotectCopy` examined only files that had no published row.
 
-**Fix.** It also examines a save that gives a writable file other content. A published read-only file that is renamed over another keeps its mode.
+**Failed attempt.** In 9f385e8b it also examined a save that gave a writable file other content, and the script passed. But a copy of a file that its user had made read-only,
+with the claimed file's bytes and time, then became writable on every device. So did a temporary file that got a `chmod` before its rename. Another tester (a model) showed that with
+`read_only_copy_over_file_becomes_writable.py`. Nothing shows which of two such files was copied, and widened rights are worse, so the change was undone.
 
-**Cost.** The [ambiguity of `cp -p` and a `chmod`](claim-lifts-read-only-of-new-file.md) now applies over an existing file too.
+**Open.** That, and a copy to a new name that is edited before its capture, as by `sed -i`, or compressed by `gzip -k`. It has another hash, so nothing but the mode relates it to the claimed file.
 
-**Open.** A copy that is edited before its capture, as by `sed -i`, or compressed by `gzip -k`, has another hash and stays read-only. Nothing but the mode relates it to the claimed file,
-so lifting that would also lift a user's `chmod` of any new file. Not attempted.
+**Cost.** None, since the code is unchanged.
 
-**Tests.** The script; with `--edited` it is the expected failure.
+**Tests.** The script is the expected failure, also with `--edited`. `read_only_copy_over_file_becomes_writable.py` guards against the attempt's bug.

@@ -121,9 +121,7 @@ public final class ClaimProtection {
     boolean isNew =
         copy.version() != null
             && copy.version().dot().isProvisional()
-            && (before.local() == null
-                || !before.local().isPublished()
-                || overwritesWritableFile(before.local(), copy));
+            && (before.local() == null || !before.local().isPublished());
     if (!isNew && !pendingCopies.contains(key)) {
       return;
     }
@@ -150,13 +148,6 @@ public final class ClaimProtection {
                               }))),
               _ -> {});
     }
-  }
-
-  /** A published file that is renamed over another has other nodes, and its user's mode. */
-  private static boolean overwritesWritableFile(LocalFile previous, LocalFile copy) {
-    return !previous.snapshot().stat().permissions().isReadOnly()
-        && !previous.snapshot().hasContentOf(copy.snapshot())
-        && previous.listNodes().equals(copy.listNodes());
   }
 
   /**
