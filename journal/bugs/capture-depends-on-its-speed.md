@@ -22,4 +22,12 @@ The first row's cause is reproduced in a scenario; that it was the script's is a
 On 6e7bff11, seeds 5085 to 5104 of both properties pass. So did 36 directed scenarios with 6 orders of names, stopped and slow, just before.
 Seed 2069 showed an install that began below a renamed directory before the frozen daemon had read the rename's event. It passes now, without a fix for that.
 
+Of seeds 5080 to 5229 and 5300 to 5449, five fail the slow device's property, on 5f4f715c and with the later fixes of recreated directories. None loses a version. They were not traced, and no fix was tried.
+
+| Seeds | Symptom | Expected failure |
+|---|---|---|
+| 5210, 5300, 5435 | The user renames a directory and uses its name again. A file that a colleague has moved into it ends in the new directory. | `#arrivingMoveFollows*` |
+| 5361 | Both users move a file in conflict, and the user renames its new directory. It has both names. | The same |
+| 5170 | Opposite nested renames with a reused name give another tree than on a paused device. | `#nestedRenamesWithAReusedName*` |
+
 **Cost.** A deleted directory, but not its files, stays until a running scan has ended. A late replacement waits for that too.

@@ -18,6 +18,7 @@ import no.flette.platform.fs.FileStat;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.ExpectedFailure;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +134,22 @@ class StoppedDevicePropertyScenarioTest extends BaseScenarioTest {
     slowDeviceEndsLikeAFastOne(3025);
     actions.clear();
     stoppedDeviceEndsLikeAPausedOne(3102);
+  }
+
+  /** Fails with the first of these seeds that shows the bug, because each depends on timing. */
+  @Test
+  @ExpectedFailure(messagePart = "n0.dwg")
+  void arrivingMoveFollowsARenamedDirectoryWhoseNameIsReused() throws IOException {
+    for (long seed : List.of(5435L, 5210L, 5300L, 5361L)) {
+      actions.clear();
+      slowDeviceEndsLikeAFastOne(seed);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(messagePart = "n3/n5/n6")
+  void nestedRenamesWithAReusedNameEndAlikeOnASlowDevice() throws IOException {
+    slowDeviceEndsLikeAFastOne(5170);
   }
 
   private void createInitialTree(long seed) throws IOException {
