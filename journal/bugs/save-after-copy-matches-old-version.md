@@ -12,7 +12,7 @@ tells the cases apart: the copy's journal records a later version or no file, an
 
 **Regression.** That also let the part that an interrupted copy leaves replace its file. A file that may be such a part is a conflict again: `partOfAnInterruptedCopy*`.
 
-An incremental mirror has the identity file of its first run, so its older versions passed for saves too. [They differ in their modification time](slow-save-after-copy-is-undone.md): `formerVersionInAnIncrementalMirror*`.
+An incremental mirror has the identity file of its first run, so its older versions passed for saves too. A save must now have its modification time as its change time: `formerVersionInAnIncrementalMirror*`.
 
 **Cost.** One optional marker record. A copy without times, or a file that is put back with its old time, still matches the old version.
 

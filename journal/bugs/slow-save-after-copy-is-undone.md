@@ -8,14 +8,19 @@ last write. The version or queued draft that this save replaced returns on every
 **Cause.** `FileMatcher.postdatesCopy` requires a change time within 100 ms of the modification time, to exclude [an incremental mirror](save-after-copy-matches-old-version.md).
 A later rename or `chmod` exceeds that.
 
-**Fix.** The timer is gone. A mirror keeps a version's modification time, and a save does not. So a file that was modified after the copy began matches a former version only if it has
-that version's time. Otherwise it is an edit of its recorded version if it is newer than that, and else a conflict.
+**Fix.** Open.
 
-**Wrong guesses.** The birth time would tell a renamed temporary file from a mirrored one, but not a save in place that a `chmod` follows, and the index keeps only a hash of it.
+**Failed attempts.**
 
-`formerVersionInAnIncrementalMirror*` gave its stale file a time that no version had, which is what a slow save leaves. It now has the version's time, as in `mirror_reverts_newer_version.py`, and expects the same tree.
-That first dropped a real history: the time can be that of a `touch`, and [the fix lost a version there](mirror-of-touched-file-reverts-newer-version.md). The test now has that case too.
+| Attempt | Result |
+|---|---|
+| No timer: a file that was modified after the copy matches a former version only if it has that version's time. | The script passed. But a mirrored file that had been touched or saved unchanged has another time, and it replaced a colleague's offline edit. |
+| The same, also with [the times of touches](mirror-of-touched-file-reverts-newer-version.md) | A link's version has no time, and a touch during a stop may have no record. Both still replaced such an edit. An independent tester (a model) showed both regressions, and the change was reverted. |
+| The timer decides only between an edit and a conflict, for regular files | Neither history lost a version on real processes. But both got false conflicts, and a deleted file returned from the mirror. It was not kept. |
 
-**Tests.** `CopiedRootScenarioTest.slowSavesAfterTheCopy*`; `slow_save_after_copy_is_undone.py`.
+**Wrong guesses.** The first attempt assumed that a `touch` makes a version, and rewrote `formerVersionInAnIncrementalMirror*` accordingly. That test was right, and is restored:
+a mirror can leave the same times as a slow save in place. The birth time would tell a renamed temporary file from a mirrored one, but the index keeps only a hash of it.
 
-**Cost.** If the recorded version's author has a clock that is ahead of the save, the save is now a conflict.
+**Tests.** `slow_save_after_copy_is_undone.py`, an expected failure. `mirror_of_resaved_file_changes_tree.py` and `mirror_with_unrecorded_time_changes_tree.py` show the regressions.
+
+**Cost.** None, since the code is unchanged.

@@ -166,8 +166,7 @@ public final class EditMatcher {
     // it.
     boolean mayBePartial =
         stat.size() % COPY_BLOCK_BYTES == 0 && stat.size() < base.item().getFileSize();
-    // An incremental mirror may have read the file before its base was saved.
-    if (rebuild.matcher().postdatesCopy(file) && modifiedMillis > base.timeMillis()) {
+    if (rebuild.matcher().postdatesCopy(file)) {
       return mayBePartial;
     }
     return hasFormerContent.test(entry)

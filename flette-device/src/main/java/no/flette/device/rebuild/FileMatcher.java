@@ -1,5 +1,6 @@
 package no.flette.device.rebuild;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the version that an unmatched file shows. Only reads the index. */
 public final class FileMatcher {
+  /**
+   * A later change time shows that a tool has set the modification time, as an incremental mirror
+   * does.
+   */
+  private static final Duration MAX_SAVE_LAG = Duration.ofMillis(100);
+
   private final FolderIndex index;
   private final PreviousRecords records;
   private final LogReplay replay;
@@ -375,23 +382,22 @@ public final class FileMatcher {
         && records.getTable().findUncheckedDot(getRecordedPath(entry.path())) == null;
   }
 
-  /**
-   * Returns whether {@code file} was modified after a whole copy was begun: in that copy, or before
-   * a later run of an incremental mirror.
-   */
+  /** Returns whether a user has saved {@code file} in a whole copy, after the copy was made. */
   boolean postdatesCopy(LocalFile file) {
     RootIdentity identity = index.getMetadata().getRootIdentity();
+    long modifiedNanos = file.snapshot().stat().modifiedNanos();
     return index.getMetadata().hasKeptLog()
         && identity != null
         && records.getTable().hasMarker(RootTraits.Marker.KEPT_TIMES)
-        && file.snapshot().stat().modifiedNanos() > identity.changeNanos();
+        && modifiedNanos > identity.changeNanos()
+        && Math.abs(file.snapshot().stat().changeNanos() - modifiedNanos) <= MAX_SAVE_LAG.toNanos();
   }
 
   /** Returns whether such a save only equals a {@code version} that the copy had replaced. */
   private boolean repeatsFormerContent(Entry entry, LocalFile file, Version version) {
     FileStat stat = file.snapshot().stat();
     return postdatesCopy(file)
-        // A mirror keeps the modification time of the version.
+        // A mirror can copy a version as soon as a save would write it, but keeps its time.
         && !Snapshot.ofItem(version.item())
             .withPermissions(stat.permissions())
             .hasAttributesOf(stat)

@@ -227,52 +227,17 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     assertEverywhere(Map.of("plan", "issued"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void slowSavesAfterTheCopyMayRepeatFormerContents(boolean isInPlace) throws IOException {
-    runCommands("write plan issued && write sheet template && write settings mm");
-    runCommands("rm sheet && write settings inch");
-    runCommandsWithoutSync("pause; write plan draft");
-    runFor(SETTLE_SECONDS);
+  @Test
+  void formerVersionInAnIncrementalMirrorReplacesNothing() throws IOException {
+    runCommands("write plan first; write plan second");
     gamma.getNode().crashNode();
     restoreRoot(gamma, new FileBackup(gamma.getDisk()));
-    Map<String, String> saves =
-        new TreeMap<>(Map.of("plan", "issued", "sheet", "template", "settings", "mm"));
-    for (Map.Entry<String, String> save : saves.entrySet()) {
-      String path = save.getKey();
-      gamma.writeText(isInPlace ? path : "save.tmp", save.getValue());
-      runFor(1);
-      if (isInPlace) {
-        setModifiedTime(gamma, path, gamma.listEntries().get(path).modifiedNanos());
-      } else {
-        gamma.getDisk().renameReplacing("save.tmp", path);
-      }
-    }
-    gamma.startProcess();
-    runCommands("resume");
-    assertEverywhere(saves);
-  }
-
-  /** The mirror's identity file is older than the former version, whose time the mirror keeps. */
-  @ParameterizedTest
-  @CsvSource({"false, 1", "true, 1", "false, 1000000000", "true, 1000000000"})
-  void formerVersionInAnIncrementalMirrorReplacesNothing(boolean isTouched, long precisionNanos)
-      throws IOException {
     gamma.writeText("plan", "first");
-    if (isTouched) {
-      syncAfterDelay();
+    long modifiedNanos = gamma.listEntries().get("plan").modifiedNanos();
+    runFor(1);
+    try (FileHandle file = gamma.getDisk().openFile("plan", OpenMode.READ_WRITE)) {
+      file.setAttributes(modifiedNanos, false);
     }
-    long modifiedNanos =
-        gamma.listEntries().get("plan").modifiedNanos() + Duration.ofMinutes(5).toNanos();
-    setModifiedTime(gamma, "plan", modifiedNanos);
-    syncAfterDelay();
-    runCommands("write plan second");
-    gamma.getNode().crashNode();
-    restoreRoot(gamma, new FileBackup(gamma.getDisk()));
-    assertThat(gamma.listEntries().get("plan").changeNanos()).isLessThan(modifiedNanos);
-    runFor(300);
-    gamma.writeText("plan", "first");
-    setModifiedTime(gamma, "plan", modifiedNanos - modifiedNanos % precisionNanos);
     gamma.startProcess();
     syncAfterDelay();
     assertEverywhere(Map.of("plan", "second"));
@@ -464,13 +429,6 @@ class CopiedRootScenarioTest extends BaseSpoolScenarioTest {
     device.getDisk().replaceRoot();
     files.restoreFiles(true);
     runFor(SETTLE_SECONDS);
-  }
-
-  private static void setModifiedTime(SimulatedDevice device, String path, long modifiedNanos)
-      throws IOException {
-    try (FileHandle file = device.getDisk().openFile(path, OpenMode.READ_WRITE)) {
-      file.setAttributes(modifiedNanos, false);
-    }
   }
 
   private static boolean isOwnerOnly(SimulatedDevice device, String path) {
