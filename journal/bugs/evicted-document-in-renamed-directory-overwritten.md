@@ -11,4 +11,6 @@ The editor's save at the new path replaces it unread, with no conflict. It break
 
 **Cost.** From the code: one map entry per pinned document. It needs read events, so macOS and Windows are not covered, and were not examined.
 
+**Open.** [A reused former path](evicted-document-with-reused-path-overwritten.md) still ends the pin, and the fix causes [a needless conflict](evicted-document-conflicts-with-loaded-version.md) after a restart.
+
 **Tests.** `EvictedSaveScenarioTest#loadedDocumentFollows*`, and the script.
