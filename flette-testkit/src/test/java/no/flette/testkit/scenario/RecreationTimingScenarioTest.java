@@ -12,12 +12,15 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import no.flette.core.PathKeys;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,6 +110,18 @@ class RecreationTimingScenarioTest extends BaseScenarioTest {
         Map.of("E/plan", "old plan", "E/notes", "old notes", "D/plan", "the new plan"));
   }
 
+  /** The delete of D/notes captures the new directory, while D/plan is still open for writing. */
+  @Test
+  @ExpectedFailure(messagePart = "\"E/plan\"=\"the new plan\"")
+  void crashAfterTheCaptureOfTheDirectoryMakesNoFileASave() throws IOException {
+    recreateWithAnOpenFile(/* hasCrash= */ true);
+  }
+
+  @Test
+  void fileThatIsCapturedAfterItsDirectoryIsNoSave() throws IOException {
+    recreateWithAnOpenFile(/* hasCrash= */ false);
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void recreatedDirectoryReplacesNoRenamedFile(long seed) throws IOException {
@@ -163,6 +178,22 @@ class RecreationTimingScenarioTest extends BaseScenarioTest {
       expected.put("E/conflict", "from alpha");
     }
     assertAfterResume(expected);
+  }
+
+  private void recreateWithAnOpenFile(boolean hasCrash) throws IOException {
+    renameOnPausedDevice(Map.of("D/plan", "old plan", "D/notes", "old notes"));
+    beta.getDisk().deleteRecursively("D");
+    beta.writeText("D/plan", "the new plan");
+    FileHandle file = beta.getDisk().openFile("D/plan", OpenMode.READ_WRITE);
+    runFor(4);
+    if (hasCrash) {
+      beta.getNode().crashNode();
+    }
+    file.close();
+    cluster.startAll();
+
+    assertAfterResume(
+        Map.of("E/plan", "old plan", "E/notes", "old notes", "D/plan", "the new plan"));
   }
 
   private void renameOnPausedDevice(Map<String, String> textsByPath) throws IOException {
