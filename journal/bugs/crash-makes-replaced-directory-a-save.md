@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester (a model), on real processes. 5f4f715c has it too.
 
-**Symptom.** A colleague renames `Current` to `Archive`, while a user runs `rm -r Current; mv Next Current`, or creates it again. The daemon is killed about 1.5 s later.
+**Symptom.** A colleague renames `Current` to `Archive`, while a user runs `rm -r Current; mv Next Current`, or creates it again. The daemon is killed or stopped 1 to 2 s later.
 The new files that were not captured yet replace those in `Archive`, whose versions then are only in the history.
 
 **Cause.** The first captured change deletes and creates the directory, and removes its stored sample. That the other files are replacements is then only in memory
