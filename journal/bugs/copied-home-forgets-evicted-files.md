@@ -11,6 +11,6 @@ that file can be a version that was fetched later, and would be published again.
 
 **Open.** A save before the end of that rebuild therefore still conflicts with the evicted version. Both versions are kept.
 
-**Cost.** None.
+**Cost.** A file that was fetched after a restored backup [can get the evicted mode](restored-home-reapplies-evicted-mode.md).
 
 **Tests.** `CopiedEvictionScenarioTest`, with the expected failure `saveBeforeTheFirstStartReplaces*`; `copied_home_forgets_evicted_files.py`.
