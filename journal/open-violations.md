@@ -33,66 +33,86 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 
 | Harm | Bug | Expected failure |
 |---|---|---|
-| Loss | [A recreated directory with a conflict still replaces renamed files now and then](bugs/conflict-makes-recreated-directory-a-save.md); not traced | `conflict_makes_recreated_directory_a_save.py`, in group `race` |
-| Loss | [On macOS and Windows, a first save replaces a file that was renamed there](bugs/renamed-file-under-lock-hides-conflict.md) | `DeletedUnreadVersionScenarioTest#firstSaveWithoutReadEvents*` |
-| Loss | [On macOS and Windows, a moved stale save between a crash and a power loss](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#movedDocumentWithoutReadEvents*` |
-| Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15. That [the new directory lacks the file](bugs/replacement-in-conflict-removes-renamed-version.md) is caused. | `BundleSaveScenarioTest#fileWhoseConflictCopy*`; `replacement_in_conflict_removes_renamed_version.py` |
-| Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22 | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
-| Loss | [A slow save of a former content in a copied working copy is undone](bugs/slow-save-after-copy-is-undone.md): the rest of [an earlier bug](bugs/save-after-copy-matches-old-version.md) | `slow_save_after_copy_is_undone.py` |
-| Loss | The rest of A23: [a stop during the catch-up after a rename under ccf68664 against a delete](bugs/collected-rename-at-upgrade.md) | None |
-| Leak | [A renamed file gets the local group of the file whose name it takes](bugs/two-restrictions-widen-access.md) | `two_restrictions_widen_access.py` |
-| Leak | [`--remove-new` after a new extension in a moved directory, or a second exchange](bugs/remove-new-loses-access-after-new-extension.md); not attempted | `remove_new_loses_access_after_new_extension.py` |
-| Leak | [A single file of a quickly replaced owner-only directory returns readable](bugs/restore-exposes-files-of-replaced-directory.md) | `RestoreIdentityScenarioTest#singleFileOfAQuickly*` |
-| Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md) | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
-| Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md) | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
+| Loss, caused | [In the mount, a save whose backup keeps the extension replaces an unread version](bugs/mount-backup-with-same-extension-hides-conflict.md); an attempt failed | `mount_backup_with_same_extension_hides_conflict.py` |
+| Loss | [The mount forgets that a download is unread](bugs/mount-forgets-unread-download.md); an attempt failed | `mount_forgets_unread_download.py` |
+| Loss | [A stop during the capture of a replaced directory makes its files saves](bugs/crash-makes-replaced-directory-a-save.md); an attempt failed | `RecreationTimingScenarioTest#crashAfterTheCapture*`; `crash_makes_replaced_directory_a_save.py`, in the group `race` |
+| Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15; two attempts failed. That [the new directory lacks the file](bugs/replacement-in-conflict-removes-renamed-version.md) is caused. | `BundleSaveScenarioTest#fileWhoseConflictCopy*`; `replacement_in_conflict_removes_renamed_version.py` |
+| Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22; an attempt failed. `UndecidableCaseScenarioTest#lockFilesDuringTwoStops*` shows equal evidence, but nobody has tried to refute that. | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
+| Loss | [An evicted lockless document loses its protection if another file takes its former path](bugs/evicted-document-with-reused-path-overwritten.md); not attempted | `evicted_document_with_reused_path_overwritten.py` |
+| Loss | [A slow save of a former content in a copied working copy is undone](bugs/slow-save-after-copy-is-undone.md): the rest of [an earlier bug](bugs/save-after-copy-matches-old-version.md); an attempt was undone | `slow_save_after_copy_is_undone.py` |
+| Leak | [An undo lifts a file's local rights after a new extension or a delete in a renamed directory](bugs/undo-loses-access-in-renamed-directory.md); not attempted | `undo_loses_access_in_renamed_directory.py` |
+| Leak | [Under umask 077, an owner-only file that gets a new inode and is at once renamed over another is readable](bugs/umask-rename-exposes-owner-only-file.md); not attempted | `PermissionScenarioTest#replacedFileThatIsRenamedOver*` |
+| Leak | [A file that was created during a rename returns to the former path of its replaced directory](bugs/replaced-directory-returns-to-former-name.md). It leaks only if the rename led into an owner-only directory. | `RenamedThenReplacedScenarioTest#fileThatWasCreatedDuringTheRename*` |
+| Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md); an attempt failed | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
+| Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md); an attempt failed | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
 | Wrong, caused | [A bundle's save undoes concurrent changes of its files](bugs/bundle-save-undoes-concurrent-changes.md); an attempt was undone | `bundle_save_undoes_concurrent_changes.py`; `BundleSaveScenarioTest#saveUndoesNo*`, `#saveWithoutAFormerFile*`, `#saveInPlace*` |
+| Wrong, caused | [The replacement of a renamed directory undoes a concurrent delete](bugs/replaced-directory-undoes-concurrent-delete.md). Its cause stays, since the bug that it fixed needs only one writer and can leak. | `RenamedThenReplacedScenarioTest#deleteThatPrecedesTheRename*`; `replaced_directory_undoes_concurrent_delete.py` |
+| Wrong | [Under umask 077, a save through a temporary file makes a shared file owner-only](bugs/umask-save-makes-file-owner-only.md); not attempted | `umask_save_makes_file_owner_only.py` |
+| Wrong | [Under umask 077, some renames make a directory owner-only](bugs/umask-rename-makes-directory-owner-only.md); not attempted | `umask_rename_makes_directory_owner_only.py` |
+| Wrong | [Absent files stay behind when a directory takes its former parent's name](bugs/absent-files-miss-move-to-parent-name.md); not attempted | `absent_files_miss_move_to_parent_name.py` |
 | Wrong | [A delete precedes a new name that has another inode](bugs/delete-precedes-new-inode.md); an attempt was undone | `DeleteOrderScenarioTest#deleteAwaitsANewName*` |
 | Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
 | Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
 | Wrong | [A file returns if its directory is deleted while a rename of that is being published](bugs/late-keep-undoes-delete.md) | `UndoneDeleteScenarioTest#deleteOfAPartlyPublishedRename*` |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
-| Wrong | [Nested renames with a reused name during a stop](bugs/capture-depends-on-its-speed.md) | None: seed 5094 of `StoppedDevicePropertyScenarioTest` failed on ed65a3c9. It passes now, as do 36 directed scenarios. |
+| Wrong | [Nested renames with a reused name on a stopped or slow device](bugs/capture-depends-on-its-speed.md); not attempted | `StoppedDevicePropertyScenarioTest#nestedRenamesWithAReusedName*` |
+| Wrong | [On a slow device, a colleague's move ends in the successor of a renamed directory](bugs/capture-depends-on-its-speed.md); not traced | `StoppedDevicePropertyScenarioTest#arrivingMoveFollows*` |
 | Wrong | V5: [a directory has its earlier name during a join](bugs/join-shows-earlier-directory-name.md) | `CatchUpScenarioTest#newDeviceNeverShows*` |
 | Wrong | [The save of a loaded lockless document misses a colleague's rename](bugs/lockless-save-misses-remote-rename.md) | `lockless_save_misses_remote_rename.py` |
 | Wrong | [A lockless save conflicts with the version that it was made from](bugs/lockless-save-keeps-loaded-version.md) | `lockless_save_keeps_loaded_version.py` |
+| Wrong, caused | [After renames and a restart, the save of an evicted document conflicts with its loaded version](bugs/evicted-document-conflicts-with-loaded-version.md); not attempted. Its cause stays, since it fixed a loss. | `evicted_document_conflicts_with_loaded_version.py` |
+| Wrong | [A second hard link makes a claimed file writable](bugs/hard-link-lifts-claim-protection.md); an attempt was undone | `hard_link_lifts_claim_protection.py` |
+| Wrong | [A copy of a claimed file stays read-only if it overwrites a file, or is edited at once](bugs/claimed-file-copied-over-existing-file.md); an attempt was undone | `claimed_file_copied_over_existing_file.py`, also with `--edited` |
 | Wrong, caused | [A copy of a claimed file that is renamed in a new directory stays read-only](bugs/touched-copy-of-claimed-file-stays-read-only.md) | `touched_copy_of_claimed_file_stays_read_only.py` |
 | Wrong, caused | [A copy of a claimed file that looks like a user's `chmod` stays read-only](bugs/copy-of-claimed-file-stays-read-only.md) | `copy_of_claimed_file_stays_read_only.py --late-mode` |
 | Wrong | [A user's `chmod` of a copy that has the original's time is missed](bugs/claim-lifts-read-only-of-new-file.md) | `claim_lifts_chmod_of_copy.py --kept-time` |
 | Wrong, caused | ["Save As" after a stop conflicts needlessly](bugs/deleted-unread-version.md) | `DeletedUnreadVersionScenarioTest#saveAsOver*` |
+| Wrong | [Without change times, a save conflicts needlessly after a crash inside an install and a reboot](bugs/recovered-install-forgets-moved-stale-save.md); not attempted | `DeletedUnreadVersionScenarioTest#rebootWithoutChangeTimes*` |
 | Wrong | U72: [a deleted empty directory returns after a lost index and journal](bugs/collected-empty-directory-returns.md) | `CollectedVersionScenarioTest#emptyDirectoryWhoseDelete*` |
-| Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | `EmptiedRootScenarioTest#deletesOfMost*`; ten [seeds](#simulator) |
+| Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | `EmptiedRootScenarioTest#deletesOfMost*`; 14 [seeds](#simulator) |
 | Wrong | A file that replaces a directory and is deleted within 1 s returns | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) in 42 scenarios |
 | Wrong | Without inode numbers and exact birth times, a moved empty directory is taken for a new sibling. Without that guess, no rename of an empty directory would be a move there. | `ReplacedDirectoryScenarioTest#emptyDirectoryIsNotTaken*` |
+| Wrong | [Without inode numbers, a directory with only new files looks recreated](bugs/directory-with-only-new-files-looks-recreated.md); not attempted | `ReplacedDirectoryScenarioTest#directoryWithOnlyNewFiles*` |
 | Wrong | The rest of U36: a reload and a save just before a power loss give a conflict with the replaced version | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` |
 | Wrong | U29: [a rename keeps the version before an uncaptured save](bugs/rename-keeps-overwritten-version.md) | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
 | Wrong | U32, U33, U35: a file is missing or has an earlier name while a rename races | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) |
 | Wrong | A device that is catching up shows an overwritten version after racing renames: the rest of U20 | `TreeModelTest#keptVersionStillConflicts*` |
-| Wrong | [The simulator's open seeds](#simulator). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | None |
+| Wrong | [The simulator's open seeds](#simulator). The worst is 6118530 of 5f4f715c (P1). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | None |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Wrong | [An upgrade from ccf68664 without `state/` undoes part of the queue](bugs/lost-index-at-upgrade-revives-deleted-entries.md); not attempted | `lost_index_at_upgrade_revives_deleted_entries.py` |
-| Wrong | [A copied home keeps a lifted permission of a changed file](bugs/copied-home-keeps-lifted-mode-of-changed-file.md) | `copied_home_keeps_lifted_mode_of_changed_file.py` |
+| Wrong | [A copied home keeps a lifted permission of a changed file](bugs/copied-home-keeps-lifted-mode-of-changed-file.md); an attempt failed | `copied_home_keeps_lifted_mode_of_changed_file.py` |
 | Wrong | [A restored home keeps a restriction that it had queued](bugs/copied-home-misses-colleagues-chmod.md) | `RecoveryPropertyScenarioTest#restrictionThatTheBackup*`; its seed 1068 |
+| Wrong, caused | [A restored home gives a later fetched file the mode of an evicted version](bugs/restored-home-reapplies-evicted-mode.md); not attempted. Its cause stays, since it fixed a leak. | `restored_home_reapplies_evicted_mode.py` |
+| Wrong | [The save of an evicted file before a copied home's rebuild ends conflicts with its base](bugs/copied-home-forgets-evicted-files.md) | `CopiedEvictionScenarioTest#saveBeforeTheFirstStartReplaces*` |
 | Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
 | Wrong | [An edit after the restore of a backup with an uncaptured rename conflicts with its base](bugs/edit-after-uncaptured-backup-invents-conflict.md) | `edit_after_uncaptured_backup_invents_conflict.py` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
-| Wrong | [A restored server vouches after reading only wiped peers](bugs/restored-server-vouches-with-wiped-peer.md) | `restored_server_vouches_with_wiped_peer.py` |
-| Wrong | [A long queue on a slow uplink waives the site limit](bugs/long-uplink-queue-waives-site-limit.md) | `long_uplink_queue_waives_site_limit.py`, in the group `race` |
-| Wrong | [An undo keeps a replacing directory that was renamed back and forth](bugs/undo-keeps-directory-replaced-and-renamed-back.md); not attempted | `undo_keeps_directory_replaced_and_renamed_back.py` |
+| Wrong | [Several restored servers vouch for each other if every other holder is down or wiped](bugs/restored-server-vouches-with-wiped-peer.md): the rest of that bug, by reading. They look like restarted ones. | None |
+| Wrong | [A long queue on a slow uplink waives the site limit](bugs/long-uplink-queue-waives-site-limit.md); an attempt failed | `long_uplink_queue_waives_site_limit.py`, in the group `race` |
+| Wrong | [A restore of a renamed directory revives a deleted file whose former path was reused](bugs/reused-home-path-revives-deleted-file.md). A fix passes the scenario, but has had no other test and is not applied. | `MassUndoScopeScenarioTest#undoOmitsAnUnticked*`; `mass_undo_exceeds_preview_after_second_rename.py`, in the group `race` |
+| Wrong | [A restore duplicates a file whose directory replaced another and was then renamed](bugs/restore-duplicates-file-of-replacing-directory.md); not attempted | `RestoreIdentityScenarioTest#restoreAfterAQuickReplacement*` |
+| Wrong | [A restore during a claim makes a read-only version writable](bugs/restore-during-claim-lifts-read-only.md); not attempted | `restore_during_claim_lifts_read_only.py` |
+| Wrong | [A bundle that is saved in the mount loses its pin](bugs/mount-bundle-save-loses-pin.md); an attempt failed | `mount_bundle_save_loses_pin.py` |
 | Wrong, caused | [The mount refuses to delete a renamed, unread file while the rules are invalid](bugs/mount-delete-waits-for-invalid-rule.md) | `mount_delete_waits_for_invalid_rule.py` |
-| Wrong | [An undo's dry run skips a file that the run restores beside a directory](bugs/undo-dry-run-skips-file-beside-directory.md) | `UndoPredecessorScenarioTest#dryRunRestoresAFileBeside*` |
-| Wrong | [`--remove-new` leaves a selection, and the pin of an owner-only directory or an exchanged file, at the later path](bugs/remove-new-loses-pin-of-renamed-directory.md) | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAn*` |
-| Wrong, caused | [The pin of a revived directory does not follow its rename](bugs/pin-of-revived-directory-misses-rename.md) | `pin_of_revived_directory_misses_rename.py` |
-| Hang | U31: a busy device is minutes behind | None. The cause is the event loop's processor time, which a scenario's virtual time does not count. |
-| Hang | [Changes wait for a saturated disk](bugs/backlog-misses-deadline.md) | None. A scenario with a slow disk passes. |
+| Wrong | [`--remove-new` leaves a selection at the later path, and the pin of an owner-only directory, an exchanged file or a twice exchanged directory](bugs/remove-new-loses-pin-of-renamed-directory.md); two attempts failed | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAn*`, `#pinFollowsASecond*` |
+| Wrong | [A restore does not list an implied directory that it skips](bugs/restore-omits-skipped-implied-directory.md); not attempted | `RestoreIdentityScenarioTest#listsAnImpliedDirectory*` |
+| Hang | [Queued rules without any readable copy hold new files for good](bugs/queued-rules-wait-for-their-download.md); not attempted | `QueuedRuleScenarioTest#uploadedRulesWithoutASpooledCopy*` |
+| Hang | U31: [a busy device is minutes behind](bugs/backlog-misses-deadline.md); not attempted | `busy_device_misses_deadline.py`, in the group `race` |
+| Hang | [Changes wait for a saturated disk](bugs/backlog-misses-deadline.md); not attempted | `saturated_disk_misses_deadline.py`, in the group `race` |
 | Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | `SlowRebuildScenarioTest#deleteIsPublished*` |
-| Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md) | `collection_waits_for_writer.py` |
+| Hang | [On a lossy downlink of 4 KiB/s, a connection is closed as stalled](bugs/backlog-misses-deadline.md), in 2 of 4 runs. All files arrive; not traced | `import_on_slow_downlink.py`, in the group `race` |
+| Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md); a fix needs a protocol change | `collection_waits_for_writer.py` |
 
 Leads, which are not confirmed:
 
 - The soak profiles `office` (seed 7103), `renames` (7102) and `harsh` (7101) ran on overloaded cores and lost no acknowledged version. The history lacked 14 saves that were overwritten 4 to 18 s later.
+- The soak profiles ran two epochs each on the seeds 9401 to 9403 of 5f4f715c, and lost no acknowledged version. About half of their 26 reports are not traced, among them these:
+  - After a restart, an overwritten version briefly showed under a colleague's new name.
+  - Opposite moves left a directory at its grandparent.
+  - A save that was overwritten after 3.3 s is not in the history.
+- A colleague renames a loaded lockless document over another, and saves it. The stale save at the new name replaces that unread version, with or without an eviction. Seen on 5f4f715c and after its fixes; it has no script.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
-- `offline_renames_crash_every_start.py` did not have its 160,000 queued operations acknowledged within its limit on 30cae37d, at a load average of 130 to 290 and a low priority. No daemon crashed. It has not been repeated on a quiet machine.
-- `import_on_slow_downlink.py` failed once on 4cccc367, on a loaded machine: a connection was closed as stalled. All files arrived. One further run, at a load average of 300, passed. Its queue dropped 2,219 of 7,314 packets, so a TCP backoff beyond the 10 s is the guess.
+- `large_move_publishes_deletes.py` did not have its 223,620 queued operations acknowledged within its 300 s on 5f4f715c, at a load average of 150 and a low priority.
 - After a lost index and journal, a stale save of a lockless document replaced an unread version. Seen once.
 - After the same loss, the save of a locked document conflicted with an unrelated file, in a directory that a colleague had renamed and created again. The renamed directory lacked the document. Seen once.
 - A stale save replaced an unread version whose document's lock file first appeared after the install. Seen once.
@@ -101,19 +121,30 @@ Leads, which are not confirmed:
 - Online, a vacancy of 2.3 s under a lock file was published as a delete, so a concurrently kept predecessor stayed as a false conflict. Seen once.
 - In the same run, a replaced version was shown once as a conflict copy.
 - A version that had been replaced four times was live again after concurrent deletes of conflict copies and a rebuild. Seen once; 84 directed variants passed.
-- `backup restore --path` of a file in an owner-only directory writes it with mode 0644.
+- A colleague's `chmod 600` and then `chmod 644` lifts a local mode 0640.
+- `rm -r P; mv N P` within 1 s publishes the open mode of `N` for the owner-only `P`, about 1 s before the deletes of its files. Seen only in a scenario's log.
+- By reading, [the restore of a repeated rotation of three or more files](bugs/second-exchange-restore-loses-access.md) lifts their local rights.
+- Renaming two hard links of one file misdirects concurrent edits.
+- An empty directory returned after it had replaced a file and was renamed twice offline. Seen once; 76 retries passed.
+- An exchange of two directories moved only the fetched files. Seen once, and in 0 of 69 repeats.
+- An edit between an interrupted `folder leave` and a new join conflicted. Seen once.
+- `cp -a` in place of a removed symbolic link left mode 0700. Seen once.
+- A file that was renamed over another during a `flette free` became executable. Seen once.
+- A read-only file that is moved over a claimed one becomes writable.
+- By reading, a plain `backup run` ignores the later loss of a repaired volume.
+- A passphrase that was typed in a Latin-1 terminal does not decrypt when it is read from a UTF-8 file.
+- `flette free` counts open or hard-linked files as freed.
+- One mass delete had no notice.
+- By reading, ["Undo delete" takes a copy with an old modification time for a returned file](bugs/mass-undo-exceeds-its-preview.md), in a directory that was created again and renamed.
+- By reading, a stop between the merge of a revived directory's rename and its install [leaves its pin behind](bugs/pin-of-revived-directory-misses-rename.md).
+- By reading, an unchanged repeat of a grant in another administrator home may drop an offline change of that grant, with the usual warning.
 - After a copy and an upgrade from ccf68664, a queued `chmod` stayed local in 6 of 60 cases.
-- `CatchUp.awaitOwnRecords` never retries a failed search.
+- `CatchUp.awaitOwnRecords` never retries a failed search. Not reproduced: with all servers paused for 3 to 30 s, no search failed in 5 simulated variants.
 - In the mount, a log rotation makes a conflict copy.
 - In the mount, `mv` and then `rm` of an unread file take 1.4 s.
-- `resolve --dry-run` says "would resolve" for an open document.
 - With files on demand, a dry run missed the skip of an absent, edited conflict copy. It was not reproduced.
 - After three directories had rotated their names and `restore --remove-new` had reverted that, the pin of `Cur` stayed at `Old`.
-- A restore without `--remove-new` after `rm -r Cur; mv Next Cur; mv Cur Done` duplicates a file.
 - A wait timed out on a read-only device with queued renames.
-- An interrupted `drain` may be applied again.
-- `flette.cmd` does not use `backup.options`.
-- Two exemptions of `RestoreModelTest` are wider than needed: any changed path exempts all concurrently removed texts, and a concurrent save exempts its ancestors' permissions.
 
 ## Items
 
@@ -145,7 +176,7 @@ confirmed cause. Scripts are in `regressions/`.
 | A20 | Lead | A backup file stayed readable after a concurrent `chmod 600`. | `CompoundRenameScenarioTest#concurrentRestrictionOfEitherName*` | Fixed: [a save names its source](bugs/backup-over-backup-misses-restriction.md) |
 | A21 | Stall | After a resolved conflict, each directory rename delays an edit by another 30 s. | `RejectedVersionScenarioTest#renamesOfAResolved*` | Fixed: [capture](capture.md) |
 | A22 | Wrong | A rename that release 0.1.0 had queued is published as a new file and a delete, so the history has one save under both names. `ccf68664` published a move. | `upgrade_publishes_queued_saves_twice.py` | Fixed: [the migration pairs both names](bugs/old-queued-rename-is-a-new-file.md) |
-| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py`, also with `late` and `retention` | [The file is withheld](bugs/collected-rename-at-upgrade.md), as `checkpoint` shows. Open for a stop during that catch-up. |
+| A23 | Loss | An earlier release published both a rename and a concurrent delete, and the renaming device merges the delete only after its upgrade. The file is then only in the history. | `rename_against_delete_before_upgrade.py`, also with `late` and `retention` | [The file is withheld](bugs/collected-rename-at-upgrade.md), as `checkpoint` shows, also after a stop during that catch-up (`stop_during_upgraded_catch_up_discards_rename.py`). |
 | A24 | Access | After `chmod 600` and a new extension, a concurrent edit or another new extension is readable. | `MissedRestrictionScenarioTest#restrictionBeforeANewExtension*` | Fixed: [a delete keeps the restriction](bugs/delete-removes-restriction.md) |
 | A25 | Access | A `chmod 600` misses a file with a new extension that is installed before the `chmod` is captured. | `MissedRestrictionScenarioTest#restrictionOnAPausedDevice*` | Fixed: [change times](bugs/delayed-chmod-detaches-new-file.md) |
 | A26 | Access | After a `chmod 600` of a conflict copy, a main file with queued changes stays readable on its author. | `MissedRestrictionScenarioTest#restrictionOfACopyIsInstalled*` | Fixed: [the row keeps its mode](bugs/row-records-uninstalled-restriction.md) |
@@ -309,7 +340,7 @@ confirmed cause. Scripts are in `regressions/`.
 
 ## Simulator
 
-Any change of a device's I/O changes which seeds fail, so replay a seed on its own commit. No seed has an expected failure.
+Any change of a device's I/O changes which seeds fail, so replay a seed on its own commit. An expected failure is a scenario of a seed's kind, never the seed itself.
 
 | Commit | Seeds | Failed | Of those, P1 to P6 |
 |---|---|---:|---:|
@@ -342,8 +373,27 @@ Any change of a device's I/O changes which seeds fail, so replay a seed on its o
 | 0b4be7ca | 3,100,001 to 3,120,000 | 20 | 8 |
 | 09fd2354 | 3,200,001 to 3,204,000 | 5 | 3 |
 | 77487081 | 5,100,001 to 5,120,000 | 23 | 15 |
+| 5f4f715c | 6,100,001 to 6,120,000 | 22 | 15 |
+| 5f4f715c with 4aa9d9b6, 2a968a9b and f7af8b29 | 6,200,001 to 6,201,500 | 2 | 1 |
 
 Those of 09fd2354 are not traced: 3200456 (P6), 3200771 and 3203517 (P2), 3202687 and 3202968. **So the fixes since 0b4be7ca have not lowered the rate.**
+
+Of the last row, a clone's released file misses a rename in 6200621, and 6201105 (P6, a withheld path) is not traced.
+
+The 22 seeds of 5f4f715c are open. The classes are model-labelled, from the traces of their replays. Only 6106206 was followed into the code.
+
+| Seeds | Finding | Expected failure |
+|---|---|---|
+| 6118530 (P1) | On a full grid, a resolution is refused, its file is saved again, and the index is lost. The delete of the rejected version is then published before the save, so other devices have no file. The writer keeps its bytes. | None; 8 scenario variants pass |
+| 6106206 (P5) | [Queued rules without a readable copy hold new files.](bugs/queued-rules-wait-for-their-download.md) | `QueuedRuleScenarioTest#uploadedRulesWithoutASpooledCopy*` |
+| 6105922, 6112338, 6112676, 6118575 (P2) | The user deletes most of a small folder, and the index is lost. The files [are downloaded again](bugs/start-over-empties-folder.md). | `EmptiedRootScenarioTest#deletesOfMost*` |
+| 6106564, 6107511, 6111133, 6114279 | On Windows, [a directory with only new files looks recreated](bugs/directory-with-only-new-files-looks-recreated.md), as in 5111071. | `ReplacedDirectoryScenarioTest#directoryWithOnlyNewFiles*` |
+| 6105767, 6113297, 6115929 (P2) | A version that one user deletes or overwrites is kept by another's concurrent choice, as in 5112398. Possibly the oracle. | None |
+| 6100961, 6104970 (P2) | A file replaces its directory concurrently, and all nodes lose power 5 ms after a commit. A new device flags that commit's version against its predecessor. | None; 4 scenario variants without the power loss pass |
+| 6111779 (P2) | [A rename keeps the version before an uncaptured save](bugs/rename-keeps-overwritten-version.md) (U29). | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
+| 6118662 | On Windows, a file is saved and renamed at once, so [its delete precedes its new name](bugs/delete-precedes-new-inode.md). | `DeleteOrderScenarioTest#deleteAwaitsANewName*` |
+| 6112054 | A new directory that took over a colleague's is published as deleted, as in 3118651. | None |
+| 6102064; 6102645, 6105130, 6119976 (P2) | Not traced | None |
 
 Each seed of 77487081, which has the product code of 09fd2354, failed again in a replay there. The classes are model-labelled, from the traces. Only the first three rows were followed into the code.
 

@@ -166,7 +166,7 @@ A third model that wrote none of the code read the remaining arguments and their
 | Upheld | Attempt, and why it fails |
 |---|---|
 | E1, for another machine | An SMB oplock or an NFSv4 delegation proves that no other client has the file open. But a server may refuse both for any reason, and NFSv3 has neither, so they only narrow the case. The test overfills the disk, whereas the product deletes at a tenth of the free space; a larger limit moves the boundary, and takes the space from other programs' saves. |
-| A23 | The earlier release has covered the location's dot in both histories, so neither the checkpoint nor the renamer's index differs. Publishing the file again would undo an ordinary delete after any long absence. The bytes stay in `.flette/discarded`. The test builds both checkpoints with today's model, not with that release. |
+| A23 | The earlier release has covered the location's dot in both histories, so neither the checkpoint nor the renamer's index differs. Publishing the file again would undo an ordinary delete after any long absence. The file is [withheld](bugs/collected-rename-at-upgrade.md) in both. The test builds both checkpoints with today's model, not with that release. |
 | F14 | The daemon has listed the file, so this is not literally F9's pair. But `tar` unlinks a file before it writes it, and an interruption there makes the same calls as a delete. The file is kept. No test has that second pair. |
 | F5, with a reused path | A rename sets the directory's change time, but so does restoring its modification time, and both precede the birth of `D`. Every version is kept, with a conflict. |
 | E2 and E4, the three pairs that end in a conflict | The parent's modification time shows that a lock file came and went, but so does an export through a temporary file. A poll before the save would decide the other two, and no poll can precede every save. Both versions are kept. |
