@@ -51,8 +51,8 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [Under umask 077, some renames make a directory owner-only](bugs/umask-rename-makes-directory-owner-only.md); not attempted | `umask_rename_makes_directory_owner_only.py` |
 | Wrong | [Absent files stay behind when a directory takes its former parent's name](bugs/absent-files-miss-move-to-parent-name.md); not attempted | `absent_files_miss_move_to_parent_name.py` |
 | Wrong | [A delete precedes a new name that has another inode](bugs/delete-precedes-new-inode.md); an attempt was undone | `DeleteOrderScenarioTest#deleteAwaitsANewName*` |
-| Wrong | A28: two deletes against a directory's rename | `three_device_races.py two_deletes_against_directory_rename` |
-| Wrong | B1: a delete against the rename of an implied directory | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
+| Wrong | A28: [two deletes against a directory's rename](bugs/two-deletes-against-directory-rename.md) | `three_device_races.py two_deletes_against_directory_rename` |
+| Wrong | B1: [a delete against the rename of an implied directory](bugs/delete-against-rename-of-implied-directory.md) | `UndoneDeleteScenarioTest#deleteFollowsTheRename*` |
 | Wrong | [A file returns if its directory is deleted while a rename of that is being published](bugs/late-keep-undoes-delete.md) | `UndoneDeleteScenarioTest#deleteOfAPartlyPublishedRename*` |
 | Wrong | [A colleague's new file stays in a directory that has replaced another](bugs/replacing-directory-leaves-edits.md) | `ReplacedDirectoryScenarioTest#newFileFollows*` |
 | Wrong | [Nested renames with a reused name on a stopped or slow device](bugs/capture-depends-on-its-speed.md); not attempted | `StoppedDevicePropertyScenarioTest#nestedRenamesWithAReusedName*` |
@@ -70,13 +70,13 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [Without change times, a save conflicts needlessly after a crash inside an install and a reboot](bugs/recovered-install-forgets-moved-stale-save.md); not attempted | `DeletedUnreadVersionScenarioTest#rebootWithoutChangeTimes*` |
 | Wrong | U72: [a deleted empty directory returns after a lost index and journal](bugs/collected-empty-directory-returns.md) | `CollectedVersionScenarioTest#emptyDirectoryWhoseDelete*` |
 | Wrong, caused | [Deletes of most top-level entries return after a lost index](bugs/start-over-empties-folder.md), since they look like a reset | `EmptiedRootScenarioTest#deletesOfMost*`; 14 [seeds](#simulator) |
-| Wrong | A file that replaces a directory and is deleted within 1 s returns | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) in 42 scenarios |
-| Wrong | Without inode numbers and exact birth times, a moved empty directory is taken for a new sibling. Without that guess, no rename of an empty directory would be a move there. | `ReplacedDirectoryScenarioTest#emptyDirectoryIsNotTaken*` |
+| Wrong | [A file that replaces a directory and is deleted within 1 s returns](bugs/deleted-file-that-replaced-directory-returns.md) | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) in 42 scenarios |
+| Wrong | Without inode numbers and exact birth times, [a moved empty directory is taken for a new sibling](bugs/empty-directory-taken-for-sibling.md). Without that guess, no rename of an empty directory would be a move there. | `ReplacedDirectoryScenarioTest#emptyDirectoryIsNotTaken*` |
 | Wrong | [Without inode numbers, a directory with only new files looks recreated](bugs/directory-with-only-new-files-looks-recreated.md); not attempted | `ReplacedDirectoryScenarioTest#directoryWithOnlyNewFiles*` |
-| Wrong | The rest of U36: a reload and a save just before a power loss give a conflict with the replaced version | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` |
+| Wrong | The rest of U36: [a reload and a save just before a power loss give a conflict with the replaced version](bugs/unrecorded-install-taken-for-save.md) | `DeletedUnreadVersionScenarioTest#saveAfterAReload*` |
 | Wrong | U29: [a rename keeps the version before an uncaptured save](bugs/rename-keeps-overwritten-version.md) | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
-| Wrong | U32, U33, U35: a file is missing or has an earlier name while a rename races | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) |
-| Wrong | A device that is catching up shows an overwritten version after racing renames: the rest of U20 | `TreeModelTest#keptVersionStillConflicts*` |
+| Wrong | U32, U33, U35: [a file is missing or has an earlier name while a rename races](bugs/racing-rename-shows-earlier-name.md) | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) |
+| Wrong | [A device that is catching up shows an overwritten version after racing renames](bugs/kept-version-conflicts-with-predecessor.md): the rest of U20 | `TreeModelTest#keptVersionStillConflicts*` |
 | Wrong | [The simulator's open seeds](#simulator). The worst is 6118530 of 5f4f715c (P1). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | None |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Wrong | [An upgrade from ccf68664 without `state/` undoes part of the queue](bugs/lost-index-at-upgrade-revives-deleted-entries.md); not attempted | `lost_index_at_upgrade_revives_deleted_entries.py` |
@@ -100,7 +100,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Hang | U31: [a busy device is minutes behind](bugs/backlog-misses-deadline.md); not attempted | `busy_device_misses_deadline.py`, in the group `race` |
 | Hang | [Changes wait for a saturated disk](bugs/backlog-misses-deadline.md); not attempted | `saturated_disk_misses_deadline.py`, in the group `race` |
 | Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | `SlowRebuildScenarioTest#deleteIsPublished*` |
-| Hang | [On a lossy downlink of 4 KiB/s, a connection is closed as stalled](bugs/backlog-misses-deadline.md), in 2 of 4 runs. All files arrive; not traced | `import_on_slow_downlink.py`, in the group `race` |
+| Hang | [On a lossy downlink of 4 KiB/s, a connection is closed as stalled](bugs/slow-downlink-closes-connection.md), in 2 of 4 runs. All files arrive; not traced | `import_on_slow_downlink.py`, in the group `race` |
 | Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md); a fix needs a protocol change | `collection_waits_for_writer.py` |
 
 Leads, which are not confirmed:
@@ -111,6 +111,7 @@ Leads, which are not confirmed:
   - Opposite moves left a directory at its grandparent.
   - A save that was overwritten after 3.3 s is not in the history.
 - A colleague renames a loaded lockless document over another, and saves it. The stale save at the new name replaces that unread version, with or without an eviction. Seen on 5f4f715c and after its fixes; it has no script.
+- By reading, without inode numbers and exact birth times, [a read can still overtake the event of a recreated directory](bugs/read-overtakes-recreated-directory.md). Its files would then replace those of a concurrent rename.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
 - `large_move_publishes_deletes.py` did not have its 223,620 queued operations acknowledged within its 300 s on 5f4f715c, at a load average of 150 and a low priority.
 - After a lost index and journal, a stale save of a lockless document replaced an unread version. Seen once.

@@ -9,6 +9,8 @@ The row had not recorded the install yet, so the daemon's own swap looked like a
 
 **Fix.** The file is also compared with the intents of its path.
 
+**Open.** If the document is reloaded and saved just before the power loss, that save still conflicts with the version that it replaced. Both versions stay.
+
 **Cost.** One read of the intents at a start, for each pinned document that differs from its row. Not measured.
 
-**Test.** `LockGapScenarioTest#saveAfterAPowerLoss*`.
+**Test.** `LockGapScenarioTest#saveAfterAPowerLoss*`. `DeletedUnreadVersionScenarioTest#saveAfterAReload*` is the expected failure of the rest.
