@@ -13,3 +13,7 @@ Naming the ended node itself would lead to its template, but changes the record 
 **Cost.** None, since the code is unchanged.
 
 **Test.** The script, an expected failure.
+
+**A related regression.** The same tester found it with `remove_new_loses_access_after_nested_replacement.py`, an expected failure. `A/S/z.txt` has mode 0640 on one device.
+A colleague runs `rm -r C; mv A C`, and later `rm -r C/S; mv B C/S`. `restore --remove-new` then gives 0644, where 5f4f715c keeps 0640. The commit was not bisected, and the cause is not traced.
+The fix of `--remove-new` is one of three candidates. It stays, because the leak that it ends needs only two renames.
