@@ -41,6 +41,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | [An evicted lockless document loses its protection if another file takes its former path](bugs/evicted-document-with-reused-path-overwritten.md); not attempted | `evicted_document_with_reused_path_overwritten.py` |
 | Loss | [A slow save of a former content in a copied working copy is undone](bugs/slow-save-after-copy-is-undone.md): the rest of [an earlier bug](bugs/save-after-copy-matches-old-version.md); an attempt was undone | `slow_save_after_copy_is_undone.py` |
 | Leak | [An undo lifts a file's local rights after a new extension or a delete in a renamed directory](bugs/undo-loses-access-in-renamed-directory.md); not attempted | `undo_loses_access_in_renamed_directory.py` |
+| Leak, caused | [`--remove-new` lifts a file's local rights after two nested replacements](bugs/undo-loses-access-in-renamed-directory.md). 5f4f715c keeps them in this history, but not in simpler ones. The commit is not known; not attempted | `remove_new_loses_access_after_nested_replacement.py` |
 | Leak | [Under umask 077, an owner-only file that gets a new inode and is at once renamed over another is readable](bugs/umask-rename-exposes-owner-only-file.md); not attempted | `PermissionScenarioTest#replacedFileThatIsRenamedOver*` |
 | Leak | [A file that was created during a rename returns to the former path of its replaced directory](bugs/replaced-directory-returns-to-former-name.md). It leaks only if the rename led into an owner-only directory. | `RenamedThenReplacedScenarioTest#fileThatWasCreatedDuringTheRename*` |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md); an attempt failed | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
@@ -137,6 +138,8 @@ Leads, which are not confirmed:
 - `flette free` counts open or hard-linked files as freed.
 - One mass delete had no notice.
 - By reading, ["Undo delete" takes a copy with an old modification time for a returned file](bugs/mass-undo-exceeds-its-preview.md), in a directory that was created again and renamed.
+- "Undo delete" lists a restored and renamed file as missing if its modification time is in the future: 139 files were listed, and 133 restored. Nothing was overwritten. It extends [a cost of d297d3bb](bugs/mass-undo-exceeds-its-preview.md), and has no script.
+- After an open directory is exchanged with an owner-only one, `restore --remove-new` leaves the open one's files owner-only.
 - By reading, a stop between the merge of a revived directory's rename and its install [leaves its pin behind](bugs/pin-of-revived-directory-misses-rename.md).
 - By reading, an unchanged repeat of a grant in another administrator home may drop an offline change of that grant, with the usual warning.
 - After a copy and an upgrade from ccf68664, a queued `chmod` stayed local in 6 of 60 cases.
