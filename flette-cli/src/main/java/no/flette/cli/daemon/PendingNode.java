@@ -99,13 +99,17 @@ public final class PendingNode implements Node {
     MembershipStore store = context.membership();
     if (store.getMembership().wasEnrolled(context.identity().getFingerprint())) {
       Scheduler scheduler = context.environment().scheduler();
-      scheduler.scheduleTask(
-          HANDOVER_DELAY,
+      Runnable handover =
           () ->
               successor.complete(() -> {
                 NodeInitializer.completeEnrollment(home, store.getMembership());
                 return approvedNode.loadNode();
-              }));
+              });
+      // The reply follows the save of the approval, and so does the end of a later merge.
+      scheduler.observeFuture(
+          store.mergeStatements(store.getMembership().listStatements()),
+          _ -> scheduler.scheduleTask(HANDOVER_DELAY, handover),
+          _ -> scheduler.scheduleTask(HANDOVER_DELAY, handover));
     }
   }
 }
