@@ -39,6 +39,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15; two attempts failed. That [the new directory lacks the file](bugs/replacement-in-conflict-removes-renamed-version.md) is caused. | `BundleSaveScenarioTest#fileWhoseConflictCopy*`; `replacement_in_conflict_removes_renamed_version.py` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22; an attempt failed. `UndecidableCaseScenarioTest#lockFilesDuringTwoStops*` shows equal evidence, but nobody has tried to refute that. | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
 | Loss | [An evicted lockless document loses its protection if another file takes its former path](bugs/evicted-document-with-reused-path-overwritten.md); not attempted | `evicted_document_with_reused_path_overwritten.py` |
+| Loss | [A stale save in place after a stop directly after an install](bugs/crash-in-install-hides-conflict-of-stale-save.md); not attempted | `crash_in_install_hides_conflict_of_stale_save.py`, in the group `race` |
 | Loss | [A slow save of a former content in a copied working copy is undone](bugs/slow-save-after-copy-is-undone.md): the rest of [an earlier bug](bugs/save-after-copy-matches-old-version.md); an attempt was undone | `slow_save_after_copy_is_undone.py` |
 | Leak | [An undo lifts a file's local rights after a new extension or a delete in a renamed directory](bugs/undo-loses-access-in-renamed-directory.md); not attempted | `undo_loses_access_in_renamed_directory.py` |
 | Leak, caused | [`--remove-new` lifts a file's local rights after two nested replacements](bugs/undo-loses-access-in-renamed-directory.md). 5f4f715c keeps them in this history, but not in simpler ones. The commit is not known; not attempted | `remove_new_loses_access_after_nested_replacement.py` |
@@ -78,7 +79,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | U29: [a rename keeps the version before an uncaptured save](bugs/rename-keeps-overwritten-version.md) | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
 | Wrong | U32, U33, U35: [a file is missing or has an earlier name while a rename races](bugs/racing-rename-shows-earlier-name.md) | None: [not reproduced](tree-model.md#attempts-at-the-remaining-returns) |
 | Wrong | [A device that is catching up shows an overwritten version after racing renames](bugs/kept-version-conflicts-with-predecessor.md): the rest of U20 | `TreeModelTest#keptVersionStillConflicts*` |
-| Wrong | [The simulator's open seeds](#simulator). The worst is 6118530 of 5f4f715c (P1). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | None |
+| Wrong | [The simulator's open seeds](#simulator). The worst is 6118530 of 5f4f715c (P1). In 4100454 on ed65a3c9, a file is renamed over a main file whose version a colleague has kept concurrently, and P2 reports that version; the rule allows it, and the oracle was not traced. | `SimulationTest#openSeed*` |
 | Wrong | [A copied root gives an uncaptured rename both names](bugs/recoveries-in-sequence.md) | `CopiedRootWithoutIndexScenarioTest#renameThatAnInvalidRule*` |
 | Wrong | [An upgrade from ccf68664 without `state/` undoes part of the queue](bugs/lost-index-at-upgrade-revives-deleted-entries.md); not attempted | `lost_index_at_upgrade_revives_deleted_entries.py` |
 | Wrong | [A copied home keeps a lifted permission of a changed file](bugs/copied-home-keeps-lifted-mode-of-changed-file.md); an attempt failed | `copied_home_keeps_lifted_mode_of_changed_file.py` |
@@ -344,7 +345,7 @@ confirmed cause. Scripts are in `regressions/`.
 
 ## Simulator
 
-Any change of a device's I/O changes which seeds fail, so replay a seed on its own commit. An expected failure is a scenario of a seed's kind, never the seed itself.
+Any change of a device's I/O changes which seeds fail, so replay a seed on its own commit. An expected failure is a scenario of a seed's kind. Where there is none, `SimulationTest#openSeed*` has the seed itself; if that starts to pass, find another seed of its kind.
 
 | Commit | Seeds | Failed | Of those, P1 to P6 |
 |---|---|---:|---:|
@@ -388,16 +389,16 @@ The 22 seeds of 5f4f715c are open. The classes are model-labelled, from the trac
 
 | Seeds | Finding | Expected failure |
 |---|---|---|
-| 6118530 (P1) | On a full grid, a resolution is refused, its file is saved again, and the index is lost. The delete of the rejected version is then published before the save, so other devices have no file. The writer keeps its bytes. | None; 8 scenario variants pass |
+| 6118530 (P1) | On a full grid, a resolution is refused, its file is saved again, and the index is lost. The delete of the rejected version is then published before the save, so other devices have no file. The writer keeps its bytes. | `SimulationTest#openSeed*`; 8 scenario variants pass |
 | 6106206 (P5) | [Queued rules without a readable copy hold new files.](bugs/queued-rules-wait-for-their-download.md) | `QueuedRuleScenarioTest#uploadedRulesWithoutASpooledCopy*` |
 | 6105922, 6112338, 6112676, 6118575 (P2) | The user deletes most of a small folder, and the index is lost. The files [are downloaded again](bugs/start-over-empties-folder.md). | `EmptiedRootScenarioTest#deletesOfMost*` |
 | 6106564, 6107511, 6111133, 6114279 | On Windows, [a directory with only new files looks recreated](bugs/directory-with-only-new-files-looks-recreated.md), as in 5111071. | `ReplacedDirectoryScenarioTest#directoryWithOnlyNewFiles*` |
-| 6105767, 6113297, 6115929 (P2) | A version that one user deletes or overwrites is kept by another's concurrent choice, as in 5112398. Possibly the oracle. | None |
-| 6100961, 6104970 (P2) | A file replaces its directory concurrently, and all nodes lose power 5 ms after a commit. A new device flags that commit's version against its predecessor. | None; 4 scenario variants without the power loss pass |
+| 6105767, 6113297, 6115929 (P2) | A version that one user deletes or overwrites is kept by another's concurrent choice, as in 5112398. Possibly the oracle. | `SimulationTest#openSeed*` |
+| 6100961, 6104970 (P2) | A file replaces its directory concurrently, and all nodes lose power 5 ms after a commit. A new device flags that commit's version against its predecessor. | `SimulationTest#openSeed*`; 4 scenario variants without the power loss pass |
 | 6111779 (P2) | [A rename keeps the version before an uncaptured save](bugs/rename-keeps-overwritten-version.md) (U29). | `UncapturedSaveScenarioTest#renameKeepsNoVersion*` |
 | 6118662 | On Windows, a file is saved and renamed at once, so [its delete precedes its new name](bugs/delete-precedes-new-inode.md). | `DeleteOrderScenarioTest#deleteAwaitsANewName*` |
-| 6112054 | A new directory that took over a colleague's is published as deleted, as in 3118651. | None |
-| 6102064; 6102645, 6105130, 6119976 (P2) | Not traced | None |
+| 6112054 | A new directory that took over a colleague's is published as deleted, as in 3118651. | `SimulationTest#openSeed*` |
+| 6102064; 6102645, 6105130, 6119976 (P2) | Not traced | `SimulationTest#openSeed*` |
 
 Each seed of 77487081, which has the product code of 09fd2354, failed again in a replay there. The classes are model-labelled, from the traces. Only the first three rows were followed into the code.
 

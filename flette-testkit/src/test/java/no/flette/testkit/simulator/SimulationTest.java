@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import no.flette.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 200;
@@ -42,6 +45,15 @@ class SimulationTest {
       assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
       assertThat(Simulation.runSeed(seed, null).traceDigest()).isEqualTo(digest);
     }
+  }
+
+  /** A change of a device's I/O can hide a seed's bug. See journal/open-violations.md. */
+  @ParameterizedTest
+  @ValueSource(
+      longs = {6100961, 6102064, 6102645, 6105130, 6112054, 6113297, 6115929, 6118530, 6119976})
+  @ExpectedFailure(messagePart = "replay with")
+  void openSeedKeepsEveryPromise(long seed) {
+    requirePass(seed);
   }
 
   private static void requirePass(long seed) {
