@@ -89,7 +89,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
 | Wrong | [An edit after the restore of a backup with an uncaptured rename conflicts with its base](bugs/edit-after-uncaptured-backup-invents-conflict.md) | `edit_after_uncaptured_backup_invents_conflict.py` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
-| Wrong | [Several restored servers vouch for each other if every other holder is down or wiped](bugs/restored-server-vouches-with-wiped-peer.md): the rest of that bug, by reading. They look like restarted ones. | None |
+| Wrong | [Several restored servers vouch for each other if every other holder is down or wiped](bugs/restored-server-vouches-with-wiped-peer.md): the rest of that bug. They look like restarted ones. | `RecoveryTest#severalRolledBackServers*` |
 | Wrong | [A long queue on a slow uplink waives the site limit](bugs/long-uplink-queue-waives-site-limit.md); an attempt failed | `long_uplink_queue_waives_site_limit.py`, in the group `race` |
 | Wrong | [A restore of a renamed directory revives a deleted file whose former path was reused](bugs/reused-home-path-revives-deleted-file.md). A fix passes the scenario, but has had no other test and is not applied. | `MassUndoScopeScenarioTest#undoOmitsAnUnticked*`; `mass_undo_exceeds_preview_after_second_rename.py`, in the group `race` |
 | Wrong | [A restore duplicates a file whose directory replaced another and was then renamed](bugs/restore-duplicates-file-of-replacing-directory.md); not attempted | `RestoreIdentityScenarioTest#restoreAfterAQuickReplacement*` |

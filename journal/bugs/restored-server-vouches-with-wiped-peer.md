@@ -25,5 +25,6 @@ the server's own included, and needs N-8 and at least 3. A grid is new only if t
 holders are down or wiped. Requiring N-7 would leave only the case of 3, but would stop sync waits after every restart with 8 servers down.
 
 **Tests.** `RecoveryTest#rolledBackAndWipedServersWaitForAHolder`, `RecoveryRuleTest`; `regressions/load/restored_server_vouches_with_wiped_peer.py`.
+What remains has the expected failure `RecoveryTest#severalRolledBackServersWaitForAHolder`, on simulated servers.
 
 **Cost.** From the code: if 9 servers are down or wiped (8 in a grid of 10), and fewer than N-9 have kept running, sync waits and backups fail until one more returns or the others are written off.

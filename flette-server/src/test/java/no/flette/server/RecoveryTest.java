@@ -5,6 +5,7 @@ import static no.flette.server.TestGrid.FIRST_TEN;
 import static no.flette.server.TestGrid.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -83,21 +84,8 @@ class RecoveryTest {
   void rolledBackAndWipedServersWaitForAHolder(int serverCount, int rolledBackCount, int wipedCount)
       throws IOException {
     TestGrid grid = TestGrid.startGrid(serverCount, CONFIG);
-    grid.writeSegment(1000, FIRST_TEN);
-    grid.runForSeconds(5); // Each server has then seen its peers intact, so none counts as new.
-    List<SimulatedNode.Snapshot> snapshots =
-        listRange(0, rolledBackCount).stream()
-            .map(number -> grid.getNode(number).takeSnapshot())
-            .toList();
-    TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
+    TestSegment segment = restartWithoutLastSegment(grid, serverCount, rolledBackCount, wipedCount);
     int damagedCount = rolledBackCount + wipedCount;
-    grid.crashServers(listRange(0, serverCount));
-    listRange(0, rolledBackCount)
-        .forEach(number -> grid.getNode(number).restoreSnapshot(snapshots.get(number)));
-
-    grid.startServers(listRange(0, rolledBackCount));
-    grid.wipeAndStartServers(listRange(rolledBackCount, damagedCount));
-    grid.startServers(listRange(10, serverCount));
     grid.runForSeconds(60);
 
     assertThat(listRange(0, damagedCount))
@@ -108,6 +96,49 @@ class RecoveryTest {
     grid.world.awaitResult(grid.reader.sendBarrier(0));
     grid.awaitRecovery(listRange(0, damagedCount));
     assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
+  }
+
+  /** An expected failure. {@code @ExpectedFailure} is in flette-testkit, which depends on this. */
+  @ParameterizedTest(name = "{0} servers, {1} rolled back, {2} wiped")
+  @CsvSource({"10, 3, 0", "10, 3, 2", "14, 2, 0"})
+  void severalRolledBackServersWaitForAHolder(int serverCount, int rolledBackCount, int wipedCount)
+      throws IOException {
+    TestGrid grid = TestGrid.startGrid(serverCount, CONFIG);
+    TestSegment segment = restartWithoutLastSegment(grid, serverCount, rolledBackCount, wipedCount);
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 10);
+    CompletableFuture<Response> barrier = grid.reader.sendBarrier(0);
+    grid.runForSeconds(60);
+    boolean isBarrierPremature = barrier.isDone() && !grid.reader.hasAnnouncement(segment);
+
+    grid.startServers(List.of(8, 9));
+    grid.world.awaitResult(barrier);
+    grid.runForSeconds(60);
+
+    assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
+    assertThat(isBarrierPremature)
+        .withFailMessage("the barrier waits; require that, and remove the known issue")
+        .isTrue();
+    abort("expected failure: server 0 answers a barrier without an acknowledged segment");
+  }
+
+  /** Returns an acknowledged segment whose holders are all rolled back, wiped or down. */
+  private static TestSegment restartWithoutLastSegment(
+      TestGrid grid, int serverCount, int rolledBackCount, int wipedCount) throws IOException {
+    grid.writeSegment(1000, FIRST_TEN);
+    grid.runForSeconds(5); // Each server has then seen its peers intact, so none counts as new.
+    List<SimulatedNode.Snapshot> snapshots =
+        listRange(0, rolledBackCount).stream()
+            .map(number -> grid.getNode(number).takeSnapshot())
+            .toList();
+    TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
+    grid.crashServers(listRange(0, serverCount));
+    listRange(0, rolledBackCount)
+        .forEach(number -> grid.getNode(number).restoreSnapshot(snapshots.get(number)));
+
+    grid.startServers(listRange(0, rolledBackCount));
+    grid.wipeAndStartServers(listRange(rolledBackCount, rolledBackCount + wipedCount));
+    grid.startServers(listRange(10, serverCount));
+    return segment;
   }
 
   @Test
