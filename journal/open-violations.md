@@ -39,6 +39,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | [A save over a file in conflict replaces a version that a colleague has renamed](bugs/conflict-makes-recreated-directory-a-save.md): the rest of E5 and E15; two attempts failed. That [the new directory lacks the file](bugs/replacement-in-conflict-removes-renamed-version.md) is caused. | `BundleSaveScenarioTest#fileWhoseConflictCopy*`; `replacement_in_conflict_removes_renamed_version.py` |
 | Loss | [A stale save whose lock files existed only during two stops](bugs/deleted-unread-version.md): the rest of U22; an attempt failed. `UndecidableCaseScenarioTest#lockFilesDuringTwoStops*` shows equal evidence, but nobody has tried to refute that. | `DeletedUnreadVersionScenarioTest#staleSaveWhoseLockFiles*` |
 | Loss | [An evicted lockless document loses its protection if another file takes its former path](bugs/evicted-document-with-reused-path-overwritten.md); not attempted | `evicted_document_with_reused_path_overwritten.py` |
+| Loss | [A loaded lockless document loses its protection if a colleague renames it over another file](bugs/document-renamed-over-another-overwritten.md); not attempted | `document_renamed_over_another_overwritten.py` |
 | Loss | [A stale save in place after a stop directly after an install](bugs/crash-in-install-hides-conflict-of-stale-save.md); not attempted | `crash_in_install_hides_conflict_of_stale_save.py`, in the group `race` |
 | Loss | [A slow save of a former content in a copied working copy is undone](bugs/slow-save-after-copy-is-undone.md): the rest of [an earlier bug](bugs/save-after-copy-matches-old-version.md); an attempt was undone | `slow_save_after_copy_is_undone.py` |
 | Leak | [An undo lifts a file's local rights after a new extension or a delete in a renamed directory](bugs/undo-loses-access-in-renamed-directory.md); not attempted | `undo_loses_access_in_renamed_directory.py` |
@@ -112,7 +113,6 @@ Leads, which are not confirmed:
   - After a restart, an overwritten version briefly showed under a colleague's new name.
   - Opposite moves left a directory at its grandparent.
   - A save that was overwritten after 3.3 s is not in the history.
-- A colleague renames a loaded lockless document over another, and saves it. The stale save at the new name replaces that unread version, with or without an eviction. Seen on 5f4f715c and after its fixes; it has no script.
 - By reading, without inode numbers and exact birth times, [a read can still overtake the event of a recreated directory](bugs/read-overtakes-recreated-directory.md). Its files would then replace those of a concurrent rename.
 - Not reproduced in 5 simulated variants: [a working copy beside a newer index loses its queued renames and deletes](recovery-journal.md).
 - `large_move_publishes_deletes.py` did not have its 223,620 queued operations acknowledged within its 300 s on 5f4f715c, at a load average of 150 and a low priority.
