@@ -82,3 +82,17 @@ The same method and machine type.
 | S3, the writer's CPU | 44.5, 44.6, 45.3 s | 44.8, 50.6, 43.5 s | 44.6; 44.8 |
 
 The medians show no cost. The save of 2 s was not traced; its run waited longest for its virtual CPUs.
+
+## Commit `e17cd703`
+
+The same method and machine type. The first pair of runs waited longest for its virtual CPUs.
+
+| Figure | `045537e3` | `e17cd703` | Medians |
+|---|---|---|---|
+| S1, save p99 | 921, 335, 359 ms | 753, 358, 343 ms | 359; 358 |
+| S1, save p50 | 159, 104, 113 ms | 133, 108, 108 ms | 113; 108 |
+| S1, duration of the import | 26.8, 19.8, 21.7 s | 24.0, 19.0, 22.6 s | 21.7; 22.6 |
+| S3, import | 14.5, 13.3, 14.4 s | 16.6, 15.9, 15.8 s | 14.4; 15.9 |
+| S3, the writer's CPU | 44.8, 40.6, 45.1 s | 49.8, 47.4, 48.7 s | 44.8; 48.7 |
+
+**S3's import takes 10% longer, and 9% more of the writer's CPU.** The ranges do not overlap. The likely cause is [a stat of each ancestor before a read](bugs/read-overtakes-recreated-directory.md), which was not measured alone. S1 shows no cost.

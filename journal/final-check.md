@@ -75,3 +75,20 @@ resolutions were refused, because the recorder named a file outside the folder. 
 A `chmod 600` that directly followed two renames and a delete was published after 30 s, in 2 of 2 runs. That is within P5, and was not traced.
 
 The reviews of the [undecidable cases](undecidable-cases.md#third-review) and of the [changed tests](expectation-review.md#from-7a8d8b82-to-ed2d2aac) belong to this check.
+
+## On 1fc69cf4
+
+Another independent tester (a model) made two runs with 14 servers and 5 or 6 devices, at a load average of 150 to 430: 1,820 actions and 58 faults. One also had restored and copied homes, full disks, bundle saves and exchanges.
+The recorder's checker read each record, and so did a new one, which detected 6 of 6 planted errors. No ignored file leaked, no bytes were damaged, all trees converged, and the slowest delivery to a device without faults took 31 s.
+The runs had no expiry, power loss, wrong clock, mount, membership change, site, upgrade, access control list, changed ignore rule or lockless editor.
+
+| Report | Result |
+|---|---|
+| A file is absent for 1.5 s during an exchange of names | [Open](bugs/exchange-with-edit-hides-version.md) |
+| A directory has two paths after a restored backup | [Open](bugs/restored-home-revives-held-directory.md) |
+| Seven history entries are 18 to 58 s late | [Open](bugs/restored-home-misdates-edit.md) |
+| Two versions are published twice | [Open](bugs/bundle-save-undoes-concurrent-changes.md) |
+| A kept version conflicts with its successors; a history omits what preceded an exchange | The checker's: both are documented |
+| After a leave and a join, `status` blames a lost index for `.flette/orphans-*` | A lead |
+| Two renamed files are absent for 12 s on a restored device that was killed while it caught up | A lead |
+| On a0919bb1, `changes` did not list a deleted file as deleted | Not traced; one directed try was right |

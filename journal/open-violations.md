@@ -33,6 +33,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 
 | Harm | Bug | Expected failure |
 |---|---|---|
+| Loss | [A renamed and edited file is absent during its upload if its old name is reused](bugs/exchange-with-edit-hides-version.md); not attempted | `exchange_with_edit_hides_version.py` |
 | Loss, caused | [In the mount, a save whose backup keeps the extension replaces an unread version](bugs/mount-backup-with-same-extension-hides-conflict.md); an attempt failed | `mount_backup_with_same_extension_hides_conflict.py` |
 | Loss | [The mount forgets that a download is unread](bugs/mount-forgets-unread-download.md); an attempt failed | `mount_forgets_unread_download.py` |
 | Loss | [A stop during the capture of a replaced directory makes its files saves](bugs/crash-makes-replaced-directory-a-save.md); an attempt failed | `RecreationTimingScenarioTest#crashAfterTheCapture*`; `crash_makes_replaced_directory_a_save.py`, in the group `race` |
@@ -44,7 +45,7 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Loss | [A slow save of a former content in a copied working copy is undone](bugs/slow-save-after-copy-is-undone.md): the rest of [an earlier bug](bugs/save-after-copy-matches-old-version.md); an attempt was undone | `slow_save_after_copy_is_undone.py` |
 | Leak | [An undo lifts a file's local rights after a new extension or a delete in a renamed directory](bugs/undo-loses-access-in-renamed-directory.md); not attempted | `undo_loses_access_in_renamed_directory.py` |
 | Leak, caused | [`--remove-new` lifts a file's local rights after two nested replacements](bugs/undo-loses-access-in-renamed-directory.md). 5f4f715c keeps them in this history, but not in simpler ones. The commit is not known; not attempted | `remove_new_loses_access_after_nested_replacement.py` |
-| Leak | [Under umask 077, an owner-only file that gets a new inode and is at once renamed over another is readable](bugs/umask-rename-exposes-owner-only-file.md); not attempted | `PermissionScenarioTest#replacedFileThatIsRenamedOver*` |
+| Leak | [Under umask 077, an owner-only file that gets a new inode and is at once renamed over another is readable](bugs/umask-rename-exposes-owner-only-file.md), as is one that replaces another by a link or a temporary name; not attempted | `PermissionScenarioTest#replacedFileThatIsRenamedOver*`; `umask_link_exposes_owner_only_file.py` |
 | Leak | [A file that was created during a rename returns to the former path of its replaced directory](bugs/replaced-directory-returns-to-former-name.md). It leaks only if the rename led into an owner-only directory. | `RenamedThenReplacedScenarioTest#fileThatWasCreatedDuringTheRename*` |
 | Leak | [A file that is created in a withheld directory and moved out during a stop](bugs/saved-file-leaves-withheld-directory.md); an attempt failed | `WithheldEntryScenarioTest#fileThatIsCreatedAndMovedOut*` |
 | Leak | [A rule with another device's root of another name](bugs/pasted-rules-and-paths.md); an attempt failed | `WithheldEntryScenarioTest#ruleWithTheRootOfAnotherDevice*` |
@@ -89,6 +90,9 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [The save of an evicted file before a copied home's rebuild ends conflicts with its base](bugs/copied-home-forgets-evicted-files.md) | `CopiedEvictionScenarioTest#saveBeforeTheFirstStartReplaces*` |
 | Wrong | [An old backup repeats a rename that a colleague has undone](bugs/backup-repeats-uncaptured-rename.md) | `UncapturedBackupScenarioTest#renameThatWasUndone*` |
 | Wrong | [An edit after the restore of a backup with an uncaptured rename conflicts with its base](bugs/edit-after-uncaptured-backup-invents-conflict.md) | `edit_after_uncaptured_backup_invents_conflict.py` |
+| Wrong | [A restored home publishes a renamed directory's old name](bugs/restored-home-revives-held-directory.md); not attempted | `restored_home_revives_held_directory.py` |
+| Wrong | [An edit in a restored home has the time of the rebuild](bugs/restored-home-misdates-edit.md); not attempted | `restored_home_misdates_edit.py` |
+| Wrong, caused | [On Linux, a reloaded document's save by a rename in a second stop conflicts](bugs/deleted-unread-version.md); not attempted | `DeletedUnreadVersionScenarioTest#reloadedSaveDuringASecondStop*` |
 | Wrong | [The former steps for a lost grid publish a claim's mode](bugs/new-grid-publishes-claim-mode.md) | `new_grid_publishes_claim_mode.py --without-leave` |
 | Wrong | [Several restored servers vouch for each other if every other holder is down or wiped](bugs/restored-server-vouches-with-wiped-peer.md): the rest of that bug. They look like restarted ones. | `RecoveryTest#severalRolledBackServers*` |
 | Wrong | [A long queue on a slow uplink waives the site limit](bugs/long-uplink-queue-waives-site-limit.md); an attempt failed | `long_uplink_queue_waives_site_limit.py`, in the group `race` |
@@ -108,6 +112,9 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 
 Leads, which are not confirmed:
 
+- The [short plans](promise-checker.md#the-short-plans-on-a0919bb1) and the [last recorded runs](final-check.md#on-1fc69cf4) have reports that are not traced into the code.
+- `burst_during_silent_outage.py` failed once on b1cc50a5, at a load average of 180 and a low priority: 21 saves that were overwritten 4 s later are not in the history.
+- After an open directory is exchanged with an owner-only one, `restore --remove-new` leaves the open one's files owner-only.
 - The soak profiles `office` (seed 7103), `renames` (7102) and `harsh` (7101) ran on overloaded cores and lost no acknowledged version. The history lacked 14 saves that were overwritten 4 to 18 s later.
 - The soak profiles ran two epochs each on the seeds 9401 to 9403 of 5f4f715c, and lost no acknowledged version. About half of their 26 reports are not traced, among them these:
   - After a restart, an overwritten version briefly showed under a colleague's new name.

@@ -261,3 +261,14 @@ than the disk. So it was stopped there, and its records were checked with an emp
 | 242 of P5, up to 218 s, and 40 of P6; five imports were not acknowledged by the end | Not traced one by one. The overload is the likely cause, and can hide a stall. |
 
 Its 31,451 operations and 696 faults gave no report of P1, P3, P4, a leak, the retention or an unexplained file, and no daemon exited. Those checks apply only after a device has synced, which the overload made rarer.
+
+## The short plans on a0919bb1
+
+All seven ran unchanged, two at a time, beside other tests at a load average of 90 to 430. a0919bb1 lacks only [one later fix](bugs/slow-disk-hides-approved-server.md), of the enrollment. The traces are from the records, and not from the code.
+
+| Plan | Report | Trace |
+|---|---|---|
+| Power loss; users and damage | 1 of P2; 1 of P4 | A user rejected a version while a colleague saved over it and renamed its file or directory. It showed at the new name for 0.4 s, until the colleague's save arrived. Probably [U29](bugs/rename-keeps-overwritten-version.md). |
+| Two wipes | 1 of USER_ACTION | A user deleted a conflict copy, and its successor arrived 0.7 s later. The history lists that successor for this device too. |
+| Rebalancing | SPACE: 498 MB of volumes for 62 MB saved. RETENTION: a history lacked a version 8 s after its acknowledgement, under its directory's new name. | Not traced |
+| Lost indexes | 29 of P5 and 5 of P6, up to 145 s | Not traced. The overload is the likely cause, and can hide a stall. |

@@ -14,6 +14,7 @@ and not the last stop needs no stored time, and covers several restarts. Such a 
 
 **If that save falls into a second stop**, Linux at first dropped the protection, because no event shows a reload. It now judges as macOS does: the save conflicts if a lock file
 that precedes it is still there, unless the access time proves a read before the save. Only a save in place keeps that time, so a save by rename conflicts even after a reload.
+That was listed as undecidable, but an independent tester (a model) refuted it: a hard link would keep the replaced inode and its access time. It is open, with `#reloadedSaveDuringASecondStop*`.
 
 **Open.** If the lock file is gone again at the second start, nothing shows that one ever existed. A conflict would flag every edit during a stop of a file that a
 colleague has saved since an earlier restart, which the simulator's P2 rejects. `UndecidableCaseScenarioTest#lockFilesDuringTwoStops*` shows an export that leaves the same evidence on all three systems.

@@ -13,3 +13,6 @@
 **Cost.** Under that umask, a temporary file that is captured, written further and renamed now [makes its document owner-only](umask-save-makes-file-owner-only.md), as an unchanged one did.
 
 **Tests.** `PermissionScenarioTest.editedFileThatIsRenamedOver*`, and the expected failure `replacedFileThatIsRenamedOver*`; `umask_rename_exposes_owner_only_file.py`.
+
+**Also open.** An independent tester (a model) showed the same leak for `ln -f private shared`, and for a rename through a temporary name that lasts 3 s. By reading, `Save.inheritRestriction` needs a rename source, and neither has one.
+No fix was attempted. `umask_link_exposes_owner_only_file.py` shows both.

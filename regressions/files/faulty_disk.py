@@ -12,6 +12,16 @@ def run_program(*arguments):
     return subprocess.run([str(argument) for argument in arguments], check=True, capture_output=True, text=True).stdout
 
 
+def is_unreadable_after_eviction(path):
+    with open(path, "rb") as stream:
+        os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        try:
+            stream.read()
+        except OSError:
+            return True
+    return False
+
+
 class FaultyDisk:
     """Context manager that moves the directory `mount_point` to a new disk. Its daemon must be stopped."""
 
@@ -62,10 +72,6 @@ class FaultyDisk:
         os.truncate(self.image, (BLOCK_COUNT - len(self.relocated_paths)) * BLOCK_BYTES)
         run_program("losetup", "--set-capacity", device_path)
         for path in self.relocated_paths:
-            with open(path, "rb") as stream:
-                os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                try:
-                    stream.read()
-                except OSError:
-                    continue
-            raise RuntimeError(f"{path} is still readable")
+            # The kernel skips a cached page that is in use, so one eviction may not suffice.
+            if not wait_until(lambda: is_unreadable_after_eviction(path), 30):
+                raise RuntimeError(f"{path} is still readable after 30 s")

@@ -150,6 +150,18 @@ class DeletedUnreadVersionScenarioTest extends BaseScenarioTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(messagePart = "versions after the reloaded save")
+  void reloadedSaveDuringASecondStopIsNoConflict() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
+    installAfterALockFileInAStop();
+    runActions("stop save:a.dwl read:a.dwg wait replace:a.dwg start wait");
+
+    assertThat(gamma.readAllTexts().values())
+        .as("versions after the reloaded save")
+        .containsExactly("saved");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "a.dwg, save:a.dwg, unread saved",
