@@ -101,13 +101,15 @@ One row for each open bug, with the Open rows of [the items](#items). The fixed 
 | Wrong | [A restore during a claim makes a read-only version writable](bugs/restore-during-claim-lifts-read-only.md); not attempted | `restore_during_claim_lifts_read_only.py` |
 | Wrong | [A bundle that is saved in the mount loses its pin](bugs/mount-bundle-save-loses-pin.md); an attempt failed | `mount_bundle_save_loses_pin.py` |
 | Wrong, caused | [The mount refuses to delete a renamed, unread file while the rules are invalid](bugs/mount-delete-waits-for-invalid-rule.md) | `mount_delete_waits_for_invalid_rule.py` |
+| Wrong, caused | ["Undo delete" lists a restored file that was edited and then renamed with its directory](bugs/mass-undo-exceeds-its-preview.md) | None |
+| Wrong | [A command can miss a server that it has just enrolled](bugs/slow-disk-hides-approved-server.md), and says so | None; the setup of `merge_sends_unchecked_change.py` repeats it |
 | Wrong | [`--remove-new` leaves a selection at the later path, and the pin of an owner-only directory, an exchanged file or a twice exchanged directory](bugs/remove-new-loses-pin-of-renamed-directory.md); two attempts failed | `RestoredSourceScenarioTest#selectionFollows`, `#pinFollowsAn*`, `#pinFollowsASecond*` |
 | Wrong | [A restore does not list an implied directory that it skips](bugs/restore-omits-skipped-implied-directory.md); not attempted | `RestoreIdentityScenarioTest#listsAnImpliedDirectory*` |
 | Hang | [Queued rules without any readable copy hold new files for good](bugs/queued-rules-wait-for-their-download.md); not attempted | `QueuedRuleScenarioTest#uploadedRulesWithoutASpooledCopy*` |
 | Hang | U31: [a busy device is minutes behind](bugs/backlog-misses-deadline.md); not attempted | `busy_device_misses_deadline.py`, in the group `race` |
 | Hang | [Changes wait for a saturated disk](bugs/backlog-misses-deadline.md); not attempted | `saturated_disk_misses_deadline.py`, in the group `race` |
 | Hang, caused | [A delete during a rebuild can exceed 60 s](bugs/timeouts-decide-the-order.md) | `SlowRebuildScenarioTest#deleteIsPublished*` |
-| Hang | [On a lossy downlink of 4 KiB/s, a connection is closed as stalled](bugs/slow-downlink-closes-connection.md), in 2 of 4 runs. All files arrive; not traced | `import_on_slow_downlink.py`, in the group `race` |
+| Hang | [On a lossy downlink of 4 KiB/s, a connection is closed as stalled](bugs/slow-downlink-closes-connection.md), in 2 of 4 runs. All files arrive; not traced | `import_on_slow_downlink.py --check-stalls`, in the group `race` |
 | Hang | [Collection waits for a writer](bugs/collection-waits-for-writer.md); a fix needs a protocol change | `collection_waits_for_writer.py` |
 
 Leads, which are not confirmed:

@@ -1,4 +1,7 @@
-"""A new device must finish reading an import on a downlink of 4 KiB/s, where one TLS record can take over 10 s."""
+"""A new device must finish reading an import on a downlink of 4 KiB/s, where one TLS record can take over 10 s.
+
+With --check-stalls, no connection may be closed as stalled either.
+"""
 
 import os, subprocess, sys
 from harness import Cluster, exit_with_result, list_files, read_file, start_nodes, wait_until
@@ -34,6 +37,6 @@ with Cluster("import-on-slow-downlink", 16100, server_count=10, device_count=2) 
     run_shell("tc -s qdisc show dev lo parent 1:2")
     print(f"the reader has {len(list_files(reader.root))} files after {seconds or TIMEOUT_SECONDS:.0f} s")
     violations = [] if seconds else [f"the reader lacks files after {TIMEOUT_SECONDS} s"]
-    if b"no bytes received" in read_file(reader.log_path):
+    if "--check-stalls" in sys.argv and b"no bytes received" in read_file(reader.log_path):
         violations.append("a read failed, because its connection was closed as stalled")
 exit_with_result(violations)

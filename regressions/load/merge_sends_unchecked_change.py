@@ -16,6 +16,13 @@ IS_CONTROL: bool = "control" in sys.argv[1:]
 BASE_PORT: int = int(os.environ.get("BASE_PORT", 16000))
 
 
+def try_set_address(home, address):
+    result = run_command("admin", "set-address", "0", address, "--home", home)
+    log_message(result.stderr)
+    assert result.returncode == 0 or "no server was reached" in result.stderr, result.stderr
+    return result.returncode == 0
+
+
 def run_admin(home: str, *arguments: str) -> str:
     result = run_command("admin", *arguments, "--home", home)
     log_message("admin", *arguments[:3], "->", result.returncode, (result.stdout + result.stderr).strip()[:300])
@@ -35,7 +42,7 @@ with Cluster("merge-sends-unchecked-change", BASE_PORT, server_count=10, device_
     shutil.copytree(first_home, third_home)
     assert start_nodes([server])
     # The server restarts its listener 0.5 s after this command's first exchange has enrolled it, which can fail the second one.
-    assert wait_until(lambda: run_command("admin", "set-address", "0", address, "--home", first_home).returncode == 0, 60) is not None
+    assert wait_until(lambda: try_set_address(first_home, address), 60) is not None
     server.stop_daemon()
     shutil.copytree(first_home, second_home)
     run_admin(second_home, "create-folder", "plans", "--retention", "1d", "--offline")

@@ -157,17 +157,7 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
   })
   void directoryThatAnOfflineSaveKeepsCanBePinned(
       String commands, boolean isRestarted, String expectedPath) throws IOException {
-    beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, 0L)));
-    beta.restartProcess();
-    HistoryApi.Source time = markFormerTree();
-    runCommands("mv A Z");
-    runCommandsWithoutSync("pause; write Z/n.dwg new");
-    restorePath(alpha, "", time);
-    runFor(40);
-    runCommands("resume");
-    OnDemandFiles files = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
-
-    beta.awaitResult(() -> files.pinPath("Z"));
+    pinDirectoryThatAnOfflineSaveKeeps();
 
     if (isRestarted) {
       beta.restartProcess();
@@ -179,6 +169,30 @@ class RestoredSourceScenarioTest extends BaseMilestoneScenarioTest {
         .containsExactly(expectedPath);
     assertThat(beta.readAllTexts())
         .containsOnlyKeys(expectedPath + "/n.dwg", expectedPath + "/later.dwg");
+  }
+
+  @Test
+  void pinOfAKeptDirectoryAppliesWithoutARestart() throws IOException {
+    pinDirectoryThatAnOfflineSaveKeeps();
+
+    runCommands("write Z/later.dwg later");
+    assertThat(beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER).listPins())
+        .containsExactly("Z");
+    assertThat(beta.readAllTexts()).containsOnlyKeys("Z/n.dwg", "Z/later.dwg");
+  }
+
+  private void pinDirectoryThatAnOfflineSaveKeeps() throws IOException {
+    beta.setConfig(DeviceConfig.DEFAULT.withCacheBytes(Map.of(SimulatedCluster.FOLDER, 0L)));
+    beta.restartProcess();
+    HistoryApi.Source time = markFormerTree();
+    runCommands("mv A Z");
+    runCommandsWithoutSync("pause; write Z/n.dwg new");
+    restorePath(alpha, "", time);
+    runFor(40);
+    runCommands("resume");
+    OnDemandFiles files = beta.getProgram().getOnDemandFiles(SimulatedCluster.FOLDER);
+
+    beta.awaitResult(() -> files.pinPath("Z"));
   }
 
   @Test
